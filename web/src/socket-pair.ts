@@ -53,7 +53,8 @@ export class SocketPair {
     this.ready = new Promise((resolve) => {
       this.#onReady = resolve;
     });
-    this.#query = url.search;
+    const tracks = url.searchParams.get("tracks");
+    this.#query = tracks ? `?places&tracks=${tracks}` : "?places";
     this.#server = this.#open(url, credential, false);
     link.onClose(() => this.#close());
     watchPulse(

@@ -125,6 +125,7 @@ test("guests take turns, come on and go off, and each hears the others and never
 
   await studio.cluster.run("floor", "grant", room, "dee");
   await allHear([ana, ben, cy], [dee]);
+  assert.equal(await studio.cluster.metric("core-1", /frames_mixed_total/), 0, "nobody has needed a mix");
 });
 
 timedTest("three browsers and a Java player converse through a killed broker and a killed voice server", async (t) => {

@@ -49,6 +49,10 @@ public record Declaration(long app, boolean backup, long grant) {
         return new Declaration(app == null ? 0 : Long.parseUnsignedLong(app, 16), "backup".equals(way), bound);
     }
 
+    boolean isMonitor() {
+        return grant == SpeakerOptions.NO_GRANT || grant == SpeakerOptions.NO_GRANT_NOR_MIX;
+    }
+
     /** {@code source} is as in {@link SpeakerOptions}. */
     SpeakerOptions options(long source, String node) {
         return new SpeakerOptions(source, true, 0, new Origin(node, app, backup), grant);

@@ -92,7 +92,7 @@ public final class Ingest {
 
     private boolean onlyWaits(Bearer.Admitted admitted, Declaration declared) {
         Room room = catalog.room(admitted.room());
-        return declared.grant() == SpeakerOptions.NO_GRANT
+        return declared.isMonitor()
                 && (room == null || room.stage().voice(admitted.claims().participant()) == null);
     }
 

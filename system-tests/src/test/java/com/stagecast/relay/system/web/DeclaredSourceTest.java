@@ -154,9 +154,10 @@ class DeclaredSourceTest {
         studio.cluster.ok(new Write.GrantFloor("final", "guest", Write.ANY_GRANT, 3000));
     }
 
-    @Test
-    void monitorsThatWaitForAStageLeaveTheCasterAPlace() {
-        Declaration monitor = new Declaration(0, false, SpeakerOptions.NO_GRANT);
+    @ParameterizedTest
+    @ValueSource(longs = {SpeakerOptions.NO_GRANT, SpeakerOptions.NO_GRANT_NOR_MIX})
+    void monitorsThatWaitForAStageLeaveTheCasterAPlace(long kind) {
+        Declaration monitor = new Declaration(0, false, kind);
         for (int guest = 0; guest < 512; guest++) {
             String token = studio.cluster.token("guest " + guest, "final", Claims.Access.SPEAKER);
             studio.new Page('M', 1, monitor, token).on = false;
