@@ -7,6 +7,7 @@ import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.judge.Voices;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.player.sound.Encoder;
@@ -56,7 +57,8 @@ public final class RandomStages {
     private RandomStages(long seed) {
         this.seed = seed;
         dice = new Dice(seed);
-        cluster = SimCluster.start(Scale.of(1, Hosts.COUNT, 100), seed);
+        Servers servers = new Servers(Servers.DEFAULT.perMachine(), dice.chance(0.3) ? 3 : 0, 0, dice.whole(0, 1) * 2);
+        cluster = SimCluster.start(Scale.of(1, Hosts.COUNT, 100).with(servers), seed);
         hosts = new Hosts(cluster);
         judge = new Voices(this::nowNs);
     }

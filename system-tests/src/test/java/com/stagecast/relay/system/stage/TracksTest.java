@@ -3,12 +3,14 @@ package com.stagecast.relay.system.stage;
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.player.sound.Encoder;
@@ -38,7 +40,7 @@ class TracksTest {
     private static final String ROOM = "talk";
     private static final int SILENT = -80;
 
-    private final SimCluster cluster = SimCluster.start(Scale.of(1, 3, 100), 1);
+    private SimCluster cluster = SimCluster.start(Scale.of(1, 3, 100), 1);
     private int listeners;
 
     @Test
@@ -83,6 +85,56 @@ class TracksTest {
         run(1000);
 
         assertThat(fan.hears()).containsExactly(0, 1, 2, 3);
+    }
+
+    @Test
+    void silentVoicesCostTheBrokersNoFramesAndTheRoomIsOnAirWithNoMixer() {
+        Fan fan = open();
+        IntStream.range(0, 12).forEach(number -> new Talker(number).db = number == 0 ? -20 : SILENT);
+        stage(IntStream.range(0, 12).toArray());
+        run(2000);
+        long before = sum(Role.BROKER, "frames_admitted_total");
+        run(2000);
+
+        assertThat(sum(Role.BROKER, "frames_admitted_total") - before)
+                .as("one voice in two lanes")
+                .isBetween(198L, 202L);
+        assertThat(fan.of(0))
+                .allMatch(heard -> heard.atNs - heard.saidNs < 10 * MS || heard.saidNs < now() - 3000 * MS);
+        assertThat(cluster.nodes(Role.BROKER)).allMatch(node -> node.mixers().isEmpty());
+        assertThat(cluster.ok(new Read.ListSpeakers(ROOM, "", 20)).air()).isEqualTo(Read.Air.ON_AIR);
+    }
+
+    @Test
+    void aServerThatBundlesSendsThreeVoicesInAsFewDatagramsAsOne() {
+        cluster = SimCluster.start(
+                new Scale(
+                        1,
+                        3,
+                        100,
+                        List.of("east"),
+                        0,
+                        0,
+                        0,
+                        new Servers(Servers.DEFAULT.perMachine(), 3, 0, Servers.DEFAULT.shards())),
+                1);
+        Fan fan = open();
+        for (int number = 0; number < 3; number++) {
+            new Talker(number);
+            run(7);
+        }
+        stage(0, 1, 2);
+        run(2000);
+        long before = sum(Role.VOICE, "audio_datagrams_total");
+        long sinceNs = now();
+        run(3000);
+
+        assertThat(sum(Role.VOICE, "audio_datagrams_total") - before).isBetween(48L, 52L);
+        for (int number = 0; number < 3; number++) {
+            assertThat(fan.of(number).filter(heard -> heard.atNs > sinceNs))
+                    .hasSizeBetween(147, 153)
+                    .allMatch(heard -> heard.atNs - heard.saidNs < 60 * MS);
+        }
     }
 
     @ParameterizedTest
@@ -183,6 +235,12 @@ class TracksTest {
                 IntStream.of(numbers)
                         .mapToObj(number -> new StageVoice(name(number)))
                         .toList()));
+    }
+
+    private long sum(Role role, String counter) {
+        return cluster.nodes(role).stream()
+                .mapToLong(node -> node.process().counters().get(counter).value())
+                .sum();
     }
 
     private static String name(int number) {

@@ -106,6 +106,19 @@ public final class Backlog {
         return index;
     }
 
+    /** How many different grants its frames from an index on have. */
+    int streamsFrom(long from) {
+        int streams = 0;
+        for (long index = from; index < end; index++) {
+            long later = index + 1;
+            while (later < end && get(later).grant() != get(index).grant()) {
+                later++;
+            }
+            streams += later == end ? 1 : 0;
+        }
+        return streams;
+    }
+
     public List<Frame> inTime(long nowNs) {
         expire(nowNs);
         return frames(start, end);

@@ -4,6 +4,7 @@ import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Tempo;
 import com.stagecast.relay.protocol.listen.FramePacker;
 import com.stagecast.relay.protocol.listen.Sequencer;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
@@ -35,6 +36,10 @@ public final class Schedule implements Wave.Conductor {
     private final List<Wave> playing = new ArrayList<>();
     private long frameNs = Pace.USUAL_FRAME_NS;
     private int framesAsOne = 1;
+
+    /** How many tracks are being sent at once, or 1. */
+    private int voices = 1;
+
     private int frameBytes;
     private long frameDueNs;
     private long heldNs;
@@ -101,6 +106,8 @@ public final class Schedule implements Wave.Conductor {
         ageNs = nowNs - frame.captureNs();
         feedAlive = true;
         backlog.add(frame, nowNs);
+        voices =
+                Track.is(frame.grant()) ? Math.max(1, backlog.streamsFrom(backlog.firstSince(nowNs - 2 * frameNs))) : 1;
         frameBytes += (frame.payloadBytes() + FramePacker.USUAL_HEADER_BYTES - frameBytes) / 4;
         boolean hasTime = hasTimeToSpare(nowNs);
         for (int i = 0; i < playing.size(); i++) {
@@ -200,17 +207,23 @@ public final class Schedule implements Wave.Conductor {
     /** How many frames to wait for. Long ones are held no longer than usual ones, and large ones only while they fit. */
     public int bundle(Tempo tempo) {
         long longestNs = Math.max(Pace.USUAL_FRAMES, tempo.kept()) * Pace.USUAL_FRAME_NS;
-        return Math.clamp(Math.min(longestNs / frameNs, tempo.mostFrames(frameNs, frameBytes)), 1, kept(tempo));
+        return Math.clamp(
+                Math.min(longestNs / frameNs * voicesIn(tempo), tempo.mostFrames(frameNs, frameBytes)), 1, kept(tempo));
     }
 
     long holdNs(Tempo tempo) {
         int bundle = bundle(tempo);
-        return bundle == 1 ? 0 : (bundle - 1) * frameNs + GRACE_NS;
+        return bundle == 1 ? 0 : (bundle - 1) / voicesIn(tempo) * frameNs + GRACE_NS;
     }
 
-    /** See {@link Pace#framesAsOne}. */
+    /** How many frames come in the time of a usual one: see {@link Pace#framesAsOne}. */
     int framesAsOne() {
-        return framesAsOne;
+        return framesAsOne * voices;
+    }
+
+    /** A server that bundles does so by time, so that several voices cost it no more datagrams than one. Otherwise no voice waits for another. */
+    private int voicesIn(Tempo tempo) {
+        return voices > 1 && tempo.equals(datagrams) && tempo.cycle() > 1 ? voices : 1;
     }
 
     boolean isLull(long nowNs) {
@@ -251,11 +264,11 @@ public final class Schedule implements Wave.Conductor {
 
     /** How many of this room's frames are sent in a row, before some may be {@link #leftOut}. */
     private int kept(Tempo tempo) {
-        return tempo.kept() * framesAsOne;
+        return tempo.kept() * framesAsOne * voicesIn(tempo);
     }
 
     private int leftOut(Tempo tempo) {
-        return (tempo.cycle() - tempo.kept()) * framesAsOne;
+        return (tempo.cycle() - tempo.kept()) * framesAsOne * voicesIn(tempo);
     }
 
     private long promiseNs(Wave wave, long nowNs) {
@@ -265,6 +278,7 @@ public final class Schedule implements Wave.Conductor {
     private long promiseNs(Tempo tempo, long nowNs) {
         return isLull(nowNs)
                 ? LULL_BEACON_NS
-                : Math.max(Pace.USUAL_FRAME_NS, (bundle(tempo) + leftOut(tempo)) * frameNs) + GRACE_NS;
+                : Math.max(Pace.USUAL_FRAME_NS, Math.ceilDiv(bundle(tempo) + leftOut(tempo), voicesIn(tempo)) * frameNs)
+                        + GRACE_NS;
     }
 }
