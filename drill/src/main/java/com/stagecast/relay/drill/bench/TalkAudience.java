@@ -25,7 +25,7 @@ import java.util.function.IntFunction;
 
 /** One listener in each room of a {@link TalkTrial}, who checks every frame. */
 final class TalkAudience implements AutoCloseable {
-    private static final int EACH_THREAD = 1500;
+    private static final int EACH_THREAD = 1000;
     private static final int JOINING_AT_ONCE = 100;
     private static final long STALLED_AFTER_NS = 20 * Timing.SECOND;
 
@@ -76,8 +76,10 @@ final class TalkAudience implements AutoCloseable {
         return sum;
     }
 
-    @Override
-    public void close() {
+    /** See {@link Casters#takeLagNs}. */
+long takeLagNs() { return groups.stream().mapToLong(group -> group.swarm.takeWorstLagNs()).reduce(0, Math::max); }
+
+@Override public void close() {
         groups.forEach(group -> group.swarm.close());
     }
 

@@ -142,7 +142,8 @@ public final class TalkBench {
                             env, machine, roomOf(speaker), voiceOf(speaker), trial.voicesIn(roomOf(speaker))));
             System.err.println(
                     "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
-            Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
+            if (!trial.dir().isEmpty()) { System.out.println("The load is on."); }
+Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
             return measure(casters, audience);
         }
     }
@@ -173,13 +174,12 @@ public final class TalkBench {
         long spanNs = trial.seconds() * Timing.SECOND;
         audience.watch(fromNs, fromNs + spanNs);
         Testbed.sleepUntil(fromNs);
-        casters.takeLagNs();
-        Map<String, Double> cores = new LinkedHashMap<>();
+        casters.takeLagNs(); audience.takeLagNs(); Map<String, Double> cores = new LinkedHashMap<>();
         List.of("broker-a", "broker-b", "bridge", "voice", "control")
                 .forEach(nodes -> cores.put(nodes, (double) cpuNs.applyAsLong(nodes)));
         Testbed.sleepUntil(fromNs + spanNs);
         cores.replaceAll((nodes, before) -> (cpuNs.applyAsLong(nodes) - before) / spanNs);
-        long lagNs = casters.takeLagNs();
+        long lagNs = casters.takeLagNs(); long listenersLagNs = audience.takeLagNs();
         Testbed.sleepUntil(fromNs + spanNs + Timing.MAX_AGE_NS);
 
         long due = IntStream.range(0, trial.stages() * trial.voices())
@@ -190,14 +190,14 @@ public final class TalkBench {
         Tally lone = audience.sum(false);
         StringBuilder report = new StringBuilder(String.format(
                 Locale.ROOT,
-                "stages=%d voices=%d seconds=%d delivered=%.5f wrong=%d speaker_lag_ms=%d%n"
+                "stages=%d voices=%d seconds=%d delivered=%.5f wrong=%d speaker_lag_ms=%d listener_lag_ms=%d%n"
                         + "p50_ms=%.1f p99_ms=%.1f added_p50_ms=%.1f added_p99_ms=%.1f%n",
                 trial.stages(),
                 trial.voices(),
                 trial.seconds(),
                 (double) stages.latencyUs.getTotalCount() / due,
                 stages.wrong + lone.wrong,
-                lagNs / Timing.MS,
+                lagNs / Timing.MS, listenersLagNs / Timing.MS,
                 ms(stages.latencyUs, 50),
                 ms(stages.latencyUs, 99),
                 ms(stages.latencyUs, 50) - ms(lone.latencyUs, 50),

@@ -57,7 +57,7 @@ public final class RandomStages {
     private RandomStages(long seed) {
         this.seed = seed;
         dice = new Dice(seed);
-        Servers servers = new Servers(Servers.DEFAULT.perMachine(), dice.chance(0.3) ? 3 : 0, 0, dice.whole(0, 1) * 2);
+        Servers servers = new Servers(Servers.DEFAULT.perMachine(), dice.chance(0.3) ? 3 : 0, 0, dice.whole(1, 2));
         cluster = SimCluster.start(Scale.of(1, Hosts.COUNT, 100).with(servers), seed);
         hosts = new Hosts(cluster);
         judge = new Voices(this::nowNs);

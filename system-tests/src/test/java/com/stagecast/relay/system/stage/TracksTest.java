@@ -181,7 +181,21 @@ class TracksTest {
     }
 
     @Test
-    void aMutedVoiceIsBackWithItsNextFrame() {
+void noTrackIsHeardFarAwayOnceALoneSuccessorIsHeardNearby() {
+ Fan near = open();
+ Fan far = new Fan(Claims.Access.LISTENER, 150);
+ IntStream.range(0, 2).forEach(Talker::new);
+ stage(0);
+ run(3000);
+ long sinceNs = now();
+ cluster.ok(new Write.GrantFloor(ROOM, name(1)));
+ run(1000);
+
+ assertThat(near.plainFrames).isPositive();
+ assertThat(far.of(0)).anyMatch(heard -> heard.saidNs > sinceNs).allMatch(heard -> heard.atNs < near.firstPlainNs);
+}
+
+@Test void aMutedVoiceIsBackWithItsNextFrame() {
         Fan fan = open();
         new Talker(0);
         stage(0);
@@ -297,6 +311,7 @@ class TracksTest {
     private final class Fan implements ListenerEvents {
         int plainFrames;
         int trackFrames;
+long firstPlainNs = Long.MAX_VALUE;
         private final List<Heard> heard = new ArrayList<>();
 
         /** Audio takes so long to reach it. */
@@ -349,6 +364,7 @@ class TracksTest {
         @Override
         public void onFrame(Frame frame) {
             plainFrames++;
+firstPlainNs = Math.min(firstPlainNs, now());
         }
     }
 }
