@@ -77,9 +77,12 @@ final class TalkAudience implements AutoCloseable {
     }
 
     /** See {@link Casters#takeLagNs}. */
-long takeLagNs() { return groups.stream().mapToLong(group -> group.swarm.takeWorstLagNs()).reduce(0, Math::max); }
+    long takeLagNs() {
+        return groups.stream().mapToLong(group -> group.swarm.takeWorstLagNs()).reduce(0, Math::max);
+    }
 
-@Override public void close() {
+    @Override
+    public void close() {
         groups.forEach(group -> group.swarm.close());
     }
 

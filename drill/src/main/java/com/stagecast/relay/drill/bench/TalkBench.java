@@ -16,6 +16,7 @@ import com.stagecast.relay.server.ClusterDir;
 import com.stagecast.relay.server.config.ClusterFile;
 import com.stagecast.relay.server.config.Layout;
 import com.stagecast.relay.server.config.NodeConfig;
+import com.stagecast.relay.server.config.VoiceTuning;
 import com.stagecast.relay.server.local.FreePorts;
 import com.stagecast.relay.server.local.Jvm;
 import com.stagecast.relay.server.local.LocalCluster;
@@ -142,8 +143,10 @@ public final class TalkBench {
                             env, machine, roomOf(speaker), voiceOf(speaker), trial.voicesIn(roomOf(speaker))));
             System.err.println(
                     "Warming up for " + trial.warmUpS() + " s, then measuring for " + trial.seconds() + " s...");
-            if (!trial.dir().isEmpty()) { System.out.println("The load is on."); }
-Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
+            if (!trial.dir().isEmpty()) {
+                System.out.println("The load is on.");
+            }
+            Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
             return measure(casters, audience);
         }
     }
@@ -174,12 +177,15 @@ Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
         long spanNs = trial.seconds() * Timing.SECOND;
         audience.watch(fromNs, fromNs + spanNs);
         Testbed.sleepUntil(fromNs);
-        casters.takeLagNs(); audience.takeLagNs(); Map<String, Double> cores = new LinkedHashMap<>();
+        casters.takeLagNs();
+        audience.takeLagNs();
+        Map<String, Double> cores = new LinkedHashMap<>();
         List.of("broker-a", "broker-b", "bridge", "voice", "control")
                 .forEach(nodes -> cores.put(nodes, (double) cpuNs.applyAsLong(nodes)));
         Testbed.sleepUntil(fromNs + spanNs);
         cores.replaceAll((nodes, before) -> (cpuNs.applyAsLong(nodes) - before) / spanNs);
-        long lagNs = casters.takeLagNs(); long listenersLagNs = audience.takeLagNs();
+        long lagNs = casters.takeLagNs();
+        long listenersLagNs = audience.takeLagNs();
         Testbed.sleepUntil(fromNs + spanNs + Timing.MAX_AGE_NS);
 
         long due = IntStream.range(0, trial.stages() * trial.voices())
@@ -197,7 +203,8 @@ Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
                 trial.seconds(),
                 (double) stages.latencyUs.getTotalCount() / due,
                 stages.wrong + lone.wrong,
-                lagNs / Timing.MS, listenersLagNs / Timing.MS,
+                lagNs / Timing.MS,
+                listenersLagNs / Timing.MS,
                 ms(stages.latencyUs, 50),
                 ms(stages.latencyUs, 99),
                 ms(stages.latencyUs, 50) - ms(lone.latencyUs, 50),
@@ -238,6 +245,10 @@ Testbed.sleepUntil(System.nanoTime() + trial.warmUpS() * Timing.SECOND);
         for (int i = 0; i < trial.servers(); i++) {
             layout.add("voice-" + i, ip, CELL, Lane.A, false, List.of(Role.VOICE));
         }
-        return new ClusterFile(layout.nodes().stream().map(NodeConfig::of).toList());
+        // Small rooms are bound by the thread that merges their lanes, so servers of one thread use the cores best.
+        VoiceTuning oneThread = new VoiceTuning(VoiceTuning.AUTO, 1, "");
+        return new ClusterFile(layout.nodes().stream()
+                .map(node -> node.has(Role.VOICE) ? NodeConfig.of(node).with(oneThread) : NodeConfig.of(node))
+                .toList());
     }
 }

@@ -98,6 +98,27 @@ class StageFaultsTest {
         assertThat(booth.heard.hears(ANN)).containsExactly(ANN);
     }
 
+    /** While the floor is pending, a change of voices is a hand-off from one stage to the next. */
+    @Test
+    void aVoiceThatIsSwappedWhileACueIsCalledOffIsNeverHeardWithItsSuccessor() throws OpusException {
+        Booth other = new Booth(2);
+        other.new Caster("ann", 300);
+        other.new Caster("bo", 700);
+        other.stage("ann");
+        other.run(2000);
+        other.cluster.ok(new Write.GrantFloor(Booth.ROOM, "guest", Write.ANY_GRANT, 3000));
+        other.run(200);
+        other.stage("bo");
+        long answeredNs = other.now();
+        other.run(1000);
+
+        assertThat(other.heard.pieces)
+                .noneMatch(piece -> piece.has(300) && piece.has(700) && piece.playedNs() < answeredNs - 100 * MS);
+        assertThat(other.heard.since(answeredNs))
+                .noneMatch(piece -> piece.has(300))
+                .anyMatch(piece -> piece.has(700));
+    }
+
     @Test
     void oneOnAFarSlowerLaneIsHeardOnlyOnceTheOtherHasStopped() throws OpusException {
         int slowerMs = 250;

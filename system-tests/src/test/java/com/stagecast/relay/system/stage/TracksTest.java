@@ -181,21 +181,24 @@ class TracksTest {
     }
 
     @Test
-void noTrackIsHeardFarAwayOnceALoneSuccessorIsHeardNearby() {
- Fan near = open();
- Fan far = new Fan(Claims.Access.LISTENER, 150);
- IntStream.range(0, 2).forEach(Talker::new);
- stage(0);
- run(3000);
- long sinceNs = now();
- cluster.ok(new Write.GrantFloor(ROOM, name(1)));
- run(1000);
+    void noTrackIsHeardFarAwayOnceALoneSuccessorIsHeardNearby() {
+        Fan near = open();
+        Fan far = new Fan(Claims.Access.LISTENER, 150);
+        IntStream.range(0, 2).forEach(Talker::new);
+        stage(0);
+        run(3000);
+        long sinceNs = now();
+        cluster.ok(new Write.GrantFloor(ROOM, name(1)));
+        run(1000);
 
- assertThat(near.plainFrames).isPositive();
- assertThat(far.of(0)).anyMatch(heard -> heard.saidNs > sinceNs).allMatch(heard -> heard.atNs < near.firstPlainNs);
-}
+        assertThat(near.plainFrames).isPositive();
+        assertThat(far.of(0))
+                .anyMatch(heard -> heard.saidNs > sinceNs)
+                .allMatch(heard -> heard.atNs < near.firstPlainNs);
+    }
 
-@Test void aMutedVoiceIsBackWithItsNextFrame() {
+    @Test
+    void aMutedVoiceIsBackWithItsNextFrame() {
         Fan fan = open();
         new Talker(0);
         stage(0);
@@ -311,7 +314,7 @@ void noTrackIsHeardFarAwayOnceALoneSuccessorIsHeardNearby() {
     private final class Fan implements ListenerEvents {
         int plainFrames;
         int trackFrames;
-long firstPlainNs = Long.MAX_VALUE;
+        long firstPlainNs = Long.MAX_VALUE;
         private final List<Heard> heard = new ArrayList<>();
 
         /** Audio takes so long to reach it. */
@@ -364,7 +367,7 @@ long firstPlainNs = Long.MAX_VALUE;
         @Override
         public void onFrame(Frame frame) {
             plainFrames++;
-firstPlainNs = Math.min(firstPlainNs, now());
+            firstPlainNs = Math.min(firstPlainNs, now());
         }
     }
 }

@@ -151,7 +151,7 @@ public final class Audience extends Timetable.Entry {
         } else {
             stream.merge.onFed(nowNs);
         }
-        return Math.min(stream.merge.dueNs(), tracks == null ? Long.MAX_VALUE : tracks.release(isOutage, nowNs));
+        return Math.min(stream.dueNs(), tracks == null ? Long.MAX_VALUE : tracks.release(isOutage, nowNs));
     }
 
     /** Returns when a broadcast is next due. */

@@ -174,7 +174,7 @@ public final class Audiences implements FrameSink {
             if (stream != null) {
                 complainOfMarks(audience, stream, frame, nowNs);
                 audience.offer(stream, frame, nowNs);
-                audience.wake(Math.min(stream.merge.dueNs(), nowNs + Schedule.GRACE_NS));
+                audience.wake(Math.min(stream.dueNs(), nowNs + Schedule.GRACE_NS));
             }
         }
     }

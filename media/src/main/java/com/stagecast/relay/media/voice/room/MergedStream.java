@@ -14,6 +14,11 @@ final class MergedStream {
     private final FeedStart start = new FeedStart();
     private final ObjLongConsumer<FrameBuffer> passOn;
 
+    /** False only if no frame waits, so that a quiet turn reads nothing else. */
+    private boolean mayHold;
+
+    private boolean isStarting;
+
     /** @param passOn takes a frame, which is only lent, and the time */
     MergedStream(Counters counters, ObjLongConsumer<FrameBuffer> passOn) {
         merge = new LaneMerge(counters);
@@ -21,26 +26,36 @@ final class MergedStream {
     }
 
     void offer(FrameBuffer frame, long nowNs) {
-        if (!start.holds(frame, nowNs)) {
+        if (start.holds(frame, nowNs)) {
+            isStarting = true;
+        } else {
             mergeFirst(nowNs);
             merge(frame, nowNs);
+            isStarting = false;
         }
     }
 
     /** Passes on the frames whose turn has come. */
     void release(long nowNs) {
-        mergeFirst(nowNs);
-        passOnMerged(nowNs);
+        if (isStarting || mayHold) {
+            mergeFirst(nowNs);
+            passOnMerged(nowNs);
+        }
+    }
+
+    long dueNs() {
+        return mayHold ? merge.dueNs() : Long.MAX_VALUE;
     }
 
     boolean holdsFrames() {
-        return merge.dueNs() != Long.MAX_VALUE;
+        return mayHold;
     }
 
     private void passOnMerged(long nowNs) {
         for (Frame frame = merge.poll(nowNs); frame != null; frame = merge.poll(nowNs)) {
             passOn.accept(new FrameBuffer().set(frame), nowNs);
         }
+        mayHold = merge.dueNs() != Long.MAX_VALUE;
     }
 
     private void mergeFirst(long nowNs) {

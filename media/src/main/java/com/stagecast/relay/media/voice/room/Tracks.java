@@ -93,7 +93,7 @@ final class Tracks {
             if (isOutage) {
                 stream.merge.onOutage();
             }
-            dueNs = Math.min(dueNs, stream.merge.dueNs());
+            dueNs = Math.min(dueNs, stream.dueNs());
             if (nowNs - voices.get(i).cameNs >= FORGET_AFTER_NS) {
                 voices.remove(i);
             }
