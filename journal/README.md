@@ -23,6 +23,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [One hub and several shards in a voice server](decisions/hub-and-shards.md)
 - [Any awake thread runs an overdue turn](decisions/helping-a-stalled-thread.md)
 - [Less work for each frame](decisions/less-for-each-frame.md)
+- [Fewer wake-ups and fewer datagrams between voice servers](decisions/fewer-wake-ups.md)
 - [A broker on several cores](decisions/broker-threads.md)
 - [Main rooms get the spares](decisions/main-slots.md)
 - [The catalog for a million rooms](decisions/catalog-for-a-million-rooms.md)
@@ -184,6 +185,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [CI on a busy host](decisions/ci-on-a-busy-host.md)
 - [A crowd whose audio is dropped](decisions/a-deaf-crowd.md)
 - [Simulated listeners on a core that is stolen](decisions/listeners-on-a-stolen-core.md)
+- [A rig that no single thread can hold up](decisions/a-steadier-rig.md)
 - [A large simulation runs on islands](decisions/simulation-on-islands.md)
 - [A review of the tests that were eased for 0.4.0](decisions/review-of-eased-tests.md)
 - [A review of the tests that were changed for 0.6.0](decisions/review-of-changed-tests-for-0.6.0.md)
