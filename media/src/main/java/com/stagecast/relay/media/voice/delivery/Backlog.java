@@ -5,19 +5,28 @@ import com.stagecast.relay.protocol.listen.Sequencer;
 import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A room's merged frames that are still in time. Each has an index, which counts up without holes. */
 public final class Backlog {
-    /** Its length is a power of two, and its buffers are used again. */
+    /** Its length is a power of two, and its buffers are used again unless they are shared. */
     private FrameBuffer[] ring = {new FrameBuffer()};
 
-    private long[] addedNs = new long[1];
+    /** For each place of the ring, when its frame was added and captured. With many rooms the frames have left the cache. */
+    private long[] timesNs = new long[2];
+
+    private boolean sharesFrames;
     private long start;
     private long end;
     private Mark beforeFirst = Mark.NONE;
+
+    /** From the start, it is given only frames that never change, and keeps them as they are. */
+    void shareFrames() {
+        sharesFrames = true;
+    }
 
     void add(FrameBuffer frame, long nowNs) {
         if (end == 0) {
@@ -26,13 +35,19 @@ public final class Backlog {
         if (end - start == ring.length) {
             grow();
         }
-        addedNs[(int) end & (ring.length - 1)] = nowNs;
-        get(end++).set(frame);
+        int place = placeOf(end++);
+        timesNs[2 * place] = nowNs;
+        timesNs[2 * place + 1] = frame.captureNs();
+        if (sharesFrames) {
+            ring[place] = frame;
+        } else {
+            ring[place].set(frame);
+        }
         expire(nowNs);
     }
 
     void expire(long nowNs) {
-        while (start < end && (get(start).isTooOld(nowNs) || end - start > Sequencer.MAX_WAITING)) {
+        while (start < end && (nowNs - captureNs(start) >= Timing.MAX_AGE_NS || end - start > Sequencer.MAX_WAITING)) {
             start++;
             beforeFirst = Mark.NONE;
         }
@@ -48,7 +63,7 @@ public final class Backlog {
 
     /** Good until the next {@link #add}. */
     FrameBuffer get(long index) {
-        return ring[(int) index & (ring.length - 1)];
+        return ring[placeOf(index)];
     }
 
     /** The frame before an index, or {@link Mark#NONE} if that is too old to wait for. */
@@ -94,7 +109,15 @@ public final class Backlog {
     }
 
     long addedNs(long index) {
-        return addedNs[(int) index & (ring.length - 1)];
+        return timesNs[2 * placeOf(index)];
+    }
+
+    private long captureNs(long index) {
+        return timesNs[2 * placeOf(index) + 1];
+    }
+
+    private int placeOf(long index) {
+        return (int) index & (ring.length - 1);
     }
 
     /** The index of the first frame that came at or after a time. */
@@ -135,12 +158,13 @@ public final class Backlog {
 
     private void grow() {
         FrameBuffer[] longer = new FrameBuffer[2 * ring.length];
-        long[] longerNs = new long[longer.length];
+        long[] longerNs = new long[2 * longer.length];
         for (long index = start; index < start + longer.length; index++) {
-            longerNs[(int) index & (longer.length - 1)] = addedNs(index);
-            longer[(int) index & (longer.length - 1)] = index < end ? get(index) : new FrameBuffer();
+            int place = (int) index & (longer.length - 1);
+            System.arraycopy(timesNs, 2 * placeOf(index), longerNs, 2 * place, 2);
+            longer[place] = index < end ? get(index) : new FrameBuffer();
         }
         ring = longer;
-        addedNs = longerNs;
+        timesNs = longerNs;
     }
 }

@@ -3,12 +3,10 @@ package com.stagecast.relay.media.voice.delivery;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.listen.SpeakerState;
-import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's copy of one room's audio. The hub makes it, and from then on only mails it news. It opens at its first use, so
@@ -20,6 +18,7 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
     private final List<Kept> kept = new ArrayList<>();
     private State state = State.MADE;
     private boolean feedAlive;
+    private boolean isFed; // whether it is in its home's list
 
     private enum State {
         MADE,
@@ -27,7 +26,7 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
         CLOSED
     }
 
-    private record Kept(Frame frame, long addedNs) {}
+    private record Kept(FrameBuffer frame, long addedNs) {}
 
     /** A shard, as the place of its mirrors. */
     public static final class Home {
@@ -37,10 +36,7 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
         private final Mailbox replies;
         private final Timetable<Mirror> timetable =
                 new Timetable<>((mirror, _, nowNs) -> mirror.broadcast.onTick(mirror.feedAlive, nowNs));
-        private final FrameBuffer buffer = new FrameBuffer();
-
-        /** One is enough, since a thread with many rooms is woken for the others anyway. */
-        private @Nullable Mirror lastFed;
+        private final List<Mirror> fed = new ArrayList<>();
 
         public Home(Env env, Sender sender, Mailbox audio, Mailbox replies) {
             this.env = env;
@@ -54,15 +50,21 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
         }
 
         /**
-         * Call it when no wave is queued. It returns when the next room is due. A room that has had a frame is looked at now, or
-         * the timer that guards its bundles would wake this thread just before the next frame.
+         * Call it when no wave is queued. It returns when the next room is due. A room that has had a frame is looked at now, while
+         * it is in the cache. Else the timer that guards its bundles would wake this thread just before the next frame.
          */
         public long onAllSent(long nowNs) {
-            if (lastFed != null && lastFed.state == State.OPEN) {
-                lastFed.wake(nowNs);
+            if (fed.isEmpty()) {
+                return timetable.onTick(nowNs);
             }
-            lastFed = null;
-            return timetable.onTick(nowNs);
+            for (Mirror each : fed) {
+                each.isFed = false;
+                if (each.state == State.OPEN) {
+                    timetable.tendNow(each, nowNs);
+                }
+            }
+            fed.clear();
+            return timetable.onTickEarly(nowNs);
         }
     }
 
@@ -70,23 +72,28 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
     public Mirror(Home home, Broadcast original, Random random) {
         this.home = home;
         broadcast = new Broadcast(home.sender, random);
+        broadcast.backlog.shareFrames();
         broadcast.speaker = original.speaker;
         feedAlive = original.isFeedAlive();
         Backlog backlog = original.backlog;
         for (long index = backlog.start(); index < backlog.end(); index++) {
-            kept.add(new Kept(backlog.get(index).toFrame(), backlog.addedNs(index)));
+            kept.add(new Kept(new FrameBuffer().set(backlog.get(index)), backlog.addedNs(index)));
         }
     }
 
-    public void sendFrame(Frame frame, long mergedNs) {
+    /** Nobody may change the frame from now on, since all of the room's mirrors keep it. */
+    public void sendFrame(FrameBuffer frame, long mergedNs) {
         home.audio.offer(() -> {
             if (open()) {
                 long nowNs = home.env.nowNs();
                 home.sender.pace.onWait(nowNs - mergedNs);
                 feedAlive = true;
-                broadcast.onFrame(home.buffer.set(frame), nowNs);
+                broadcast.onFrame(frame, nowNs);
                 wake(nowNs + Schedule.GRACE_NS);
-                home.lastFed = this;
+                if (!isFed) {
+                    isFed = true;
+                    home.fed.add(this);
+                }
             }
         });
     }
@@ -133,7 +140,7 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
             state = State.OPEN;
             home.timetable.add(this);
             SpeakerState speaker = broadcast.speaker;
-            kept.forEach(each -> broadcast.onFrame(home.buffer.set(each.frame()), each.addedNs()));
+            kept.forEach(each -> broadcast.onFrame(each.frame(), each.addedNs()));
             kept.clear();
             broadcast.speaker = speaker;
             broadcast.onTick(feedAlive, home.env.nowNs());

@@ -15,6 +15,7 @@ public final class Timetable<R extends Timetable.Entry> {
     private final List<R> all = new ArrayList<>();
     private final LongList duesNs = new LongArrayList();
     private long dueNs = Long.MAX_VALUE;
+    private long passedNs;
 
     /** A room, which is in one timetable. */
     public abstract static class Entry {
@@ -60,8 +61,23 @@ public final class Timetable<R extends Timetable.Entry> {
         dueNs = Math.min(dueNs, byNs);
     }
 
+    /** Tends a room whether or not it is due, which may put its time off. */
+    public void tendNow(R room, long nowNs) {
+        long nextNs = tend(room, nowNs, nowNs);
+        dueNs = Math.min(dueNs, nextNs);
+    }
+
+    /** As {@link #onTick}, but it also finds that the next time has been put off, unless it has only just made a pass. */
+    public long onTickEarly(long nowNs) {
+        if (nowNs >= passedNs + PASS_INTERVAL_NS) {
+            dueNs = Math.min(dueNs, nowNs);
+        }
+        return onTick(nowNs);
+    }
+
     public long onTick(long nowNs) {
         if (nowNs >= dueNs) {
+            passedNs = nowNs;
             dueNs = Long.MAX_VALUE;
             for (int i = all.size() - 1; i >= 0; i--) {
                 long roomDueNs = duesNs.getLong(i);

@@ -3,7 +3,6 @@ package com.stagecast.relay.media.voice.room;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.Mirror;
 import com.stagecast.relay.protocol.listen.SpeakerState;
-import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +45,7 @@ final class Mirrors {
 
     void onFrame(FrameBuffer frame, long nowNs) {
         if (!uses.isEmpty()) {
-            Frame lasting = frame.toFrame();
+            FrameBuffer lasting = new FrameBuffer().set(frame);
             for (int i = 0; i < uses.size(); i++) {
                 uses.get(i).mirror.sendFrame(lasting, nowNs);
             }
