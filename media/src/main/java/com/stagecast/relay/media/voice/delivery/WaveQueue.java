@@ -61,6 +61,10 @@ public final class WaveQueue {
         return !due.isEmpty();
     }
 
+    public boolean isEmpty() {
+        return due.isEmpty();
+    }
+
     long longestWaitNs(long nowNs) {
         Wave oldest = due.peek();
         return oldest == null ? 0 : nowNs - oldest.queuedNs;

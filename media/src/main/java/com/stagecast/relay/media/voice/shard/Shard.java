@@ -140,7 +140,10 @@ public final class Shard implements Machine {
         if (sender.queue.sendSlice(connections.seated())) {
             return nowNs;
         }
-        dueNs = Math.min(dueNs, mirrors.onAllSent(env.nowNs()));
+        dueNs = Math.min(dueNs, mirrors.onAllSent(nowNs));
+        if (!sender.queue.isEmpty()) {
+            return nowNs;
+        }
         // The step waits for the turn that ends the gathering.
         return connections.isEmpty() ? dueNs : Math.min(dueNs, Math.max(stepAtNs, gatherUntilNs));
     }
