@@ -64,6 +64,7 @@ final class Outbox {
     private final SequencedSet<Seat> unreported = new LinkedHashSet<>();
 
     private final TakeUps takeUps = new TakeUps();
+    private final Consumer<DirectoryMessage> toLeader = this::send; // made once, since a tick must not allocate
 
     /** The changed seats that were taken by ticket, and since when. Unlike a join, such a seat is in use before it is on record. */
     private final SequencedMap<Seat, Long> movedInNs = new LinkedHashMap<>();
@@ -235,7 +236,7 @@ final class Outbox {
             beat(now, fed);
         }
         long next = Math.min(heartbeatAtNs, maySend() ? batchAtNs : Long.MAX_VALUE);
-        next = Math.min(next, checks.onTick(now, this::send));
+        next = Math.min(next, checks.onTick(now, toLeader));
         return unanswered.isEmpty() ? next : Math.min(next, resendAtNs);
     }
 
