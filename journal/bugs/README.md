@@ -124,6 +124,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 
 ## Joins, lists and presence
 
+- [Newcomers took the seats that were kept for the displaced](joins/displaced-ask-too-rarely.md)
 - [A listener is listed for some seconds in a cell that it gave up joining](joins/called-off-move-is-listed.md)
 - [A wrong clock put two joins in the wrong order](joins/clocks-order-joins-wrongly.md)
 - [The listeners of a host that was cut from its cell were missing, and no cell was named silent](joins/cut-off-host-taken-for-dead.md)

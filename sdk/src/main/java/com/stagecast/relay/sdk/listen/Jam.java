@@ -28,6 +28,7 @@ final class Jam {
     private long waitNs;
     private long untilNs;
     private long overloadedUntilNs;
+    private boolean isOutage;
 
     /**
      * A session's audio has come after this long on its way. If it is prompt, whatever is slow is not the whole path. So a
@@ -58,6 +59,7 @@ final class Jam {
         if (delayNs >= SLOW_NS) {
             waitNs = Math.min(LONGEST_WAIT_NS, 3 * delayNs);
             untilNs = nowNs + REMEMBER_NS;
+            isOutage = false;
         }
     }
 
@@ -70,6 +72,12 @@ final class Jam {
     void onOutage(long nowNs) {
         waitNs = Backoff.LONGEST_NS;
         untilNs = nowNs + Request.LEASE_MS * Timing.MS;
+        isOutage = true;
+    }
+
+    /** A door has answered, so the link is not out. A full cell keeps free seats only for the displaced who go on asking. */
+    void onDoor() {
+        untilNs = isOutage ? 0 : untilNs;
     }
 
     /** A server says that it is {@linkplain Reception#isOverloaded overloaded}. Each request takes time from its audio. */

@@ -207,6 +207,9 @@ final class Search implements Locator.Events, Race.Owner {
     /** Takes a door's or a server's answer that is not sealed, with its type and number read. */
     void onAnswer(Address from, int type, long id, Reader in) {
         Line line = type == Datagram.ROUTE ? null : race.find(id);
+        if (type == Datagram.ROUTE) {
+            jam.onDoor();
+        }
         if (line == null) {
             locator.onDatagram(from, type, id, in);
         } else if (offer == null || id != offer.probed().session() || from.equals(line.address)) {
