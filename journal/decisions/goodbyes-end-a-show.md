@@ -11,6 +11,8 @@ But a show that ends is not silent. In `joins-second-show.toml` three in ten say
 **This cannot overbook,** because nothing is lent. The seat ends as it would have after 7 s, and a listener who was only cut off comes back as after any dropout: the directory gives it a seat only if one is free. No newcomer is ever put out.
 A wrong verdict needs an outage within seconds of a mass departure from the same server, and costs those listeners their place in a sold-out cell. `aCrowdThatIsWronglyTakenToHaveLeft…` does that, and ends with as many as there are seats.
 
+In the simulation the last of the second show's 15,000 now hears after 1.71 s, where it took 7.05. Seeds 7 and 23, which nothing was tuned to, gave 1.71 and 1.74 s. It was not run on real processes.
+
 Listeners who move to another server say goodbye too. So an outage during a drain of a sold-out cell can be misjudged in the same way.
 
 ## A rejoin by token alone
@@ -26,5 +28,7 @@ An app that restarts with only a token waited like a newcomer in a sold-out cell
 
 A door grants 100 such guesses a second, which bounds their cost at about 4% of a core. With 0 and with 200 others waiting, the app now hears within 500 ms.
 In the first seconds of a larger rush it competes with the newcomers' guesses. Released apps and browsers do not guess, and still wait.
+
+A join that may only replace a seat used to be listed and committed, and then given up by its server. Meanwhile it filled the directory's count, which can refuse a join that has a free seat. `FullCellTest` once had 599 of 600 free seats filled in time, and by the code that is why. The directory now refuses such a join itself, with no commit.
 
 On the way, a changed random stream showed that a receipt was lost when a door named itself, since its offer came from a probe without that flag. The join then waited 2 s. A client with a receipt no longer sends such a question.

@@ -48,6 +48,14 @@ Only the chosen one was built. The others were argued.
 - **A new leader freed nothing until the first join,** since it learnt of caps only from reports. It now looks through its rooms.
 - **Leaving a room in a cell with a dead directory** locked its newcomers out while other cells were well. A room's only quota now moves. A room with several stays, since its newcomers have somewhere to go.
 
+## Results
+
+- 13 tests of known issues now pass, and about 1,300 lines of shares gave way to about 750 of quotas.
+- `drill fuzz --caps` passed seeds 100 to 499, which had 4,000 faults, once the three bugs above were mended.
+- On nine real nodes, on two busy cores, 16 listeners on the SDK of 0.5.0 wanted a room for 8. No frame was played by more than 8, and the same 8 kept their seats. A drain of their cell cost no gap. When the next cell was killed they heard again after 4.4 to 5.1 s. That was one run.
+- In the simulation 3,300 who all preferred one of three cells filled a room for 3,000 in a second. All 3,000 kept their seats through a drain, which took 4 s, and through the death of a cell, which took 6 s.
+- A million has only been planned, in `QuotaPlanTest`. No capped room was run at that size.
+
 ## What it costs
 
 - A small room has one cell, so some listeners are farther from their server. While that cell is sold out by other rooms, it takes no newcomers.

@@ -3,7 +3,6 @@ package com.stagecast.relay.control.cell;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.seating.CellSeats;
-import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -144,11 +143,11 @@ final class Caps {
             return;
         }
         boolean accountsForAll = leads && lookout.accountsForAll();
-        counts.keySet().removeIf((long room) -> mesh.catalog().hasEnded(room));
+        counts.long2ObjectEntrySet().removeIf(each -> mesh.catalog().hasEnded(each.getLongKey())
+                || (each.getValue().cap.seats() > 0 && taken(each.getLongKey(), each.getValue()) == 0));
         List<Long> full = new ArrayList<>();
         counts.forEach((id, count) -> {
-            Room room = mesh.catalog().room(id);
-            count.cap = room == null ? count.cap : count.cap.orNewer(Seat.Cap.of(mesh.catalog(), id, cell));
+            count.cap = count.cap.orNewer(Seat.Cap.of(mesh.catalog(), id, cell));
             if (count.cap.isShared()
                     && taken(id, count) >= count.cap.seats()
                     && full.size() < DirectoryMessage.Full.MOST_ROOMS) {

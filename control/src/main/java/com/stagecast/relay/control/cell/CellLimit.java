@@ -41,6 +41,8 @@ final class CellLimit {
         boolean isSoldOut = cellSeats > 0 && table.listedCount() + kept.unlisted() - onTrial.size() >= cellSeats;
         if (report.highest() == 0) {
             return Ruling.ADMITTED;
+        } else if (report.standing() == Seat.Standing.REPLACING && !table.isSeated(seat)) {
+            return Ruling.REFUSED; // Listed until its server gave it up, it would take a free seat from another join.
         } else if ((!mayWait && !isSoldOut) || hasSeat(report)) {
             endTrial(seat);
             return Ruling.ADMITTED;
@@ -91,7 +93,7 @@ final class CellLimit {
                 || switch (report.standing()) {
                     case ADMITTED -> true;
                     case STOOD_BY -> !table.hasLapsed(seat) && !isOnTrial;
-                    case NEW -> false;
+                    case NEW, REPLACING -> false;
                 };
     }
 }

@@ -89,6 +89,8 @@ public final class Seat {
 
     /** What a server knows of a claim's past, which a new leader cannot know. A later one has the better right to a seat. */
     public enum Standing {
+        /** Its server has no free seat, so it may only replace one. */
+        REPLACING,
         /** Its listener has only just come, and may have been away for long. */
         NEW,
         /** Its listener kept a standby here, and so is most likely failing over. */

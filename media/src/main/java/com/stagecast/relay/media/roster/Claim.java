@@ -91,6 +91,7 @@ public final class Claim {
     /** Has a join that has just begun refused, unless the directory finds its participant seated in the cell. */
     public void requireEarlierSeat() {
         needsEarlierSeat = true;
+        standing = Seat.Standing.REPLACING;
     }
 
     /** Says that a join which has just begun comes from a cell that its capped room has left. */

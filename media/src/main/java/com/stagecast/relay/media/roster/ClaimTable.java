@@ -33,7 +33,7 @@ final class ClaimTable {
         long covered = 0;
         long joining = 0;
         boolean mayTakeReserved = false;
-        Seat.Standing standing = Seat.Standing.NEW;
+        Seat.Standing standing = Seat.Standing.REPLACING;
         for (Claim claim = firsts.get(seat); claim != null; claim = claim.next) {
             mayTakeReserved |= claim.mayTakeReserved;
             standing = claim.standing.compareTo(standing) > 0 ? claim.standing : standing;

@@ -403,11 +403,11 @@ public final class Roster {
     }
 
     private void judge(Claim join, Seat.Report report, Verdict verdict) {
-        if (verdict.ruling() == Ruling.REFUSED) {
+        if (join.needsEarlierSeat && !verdict.hasEarlierSeat()) {
+            refuse(join, Reason.OVERLOADED, "seat_lost");
+        } else if (verdict.ruling() == Ruling.REFUSED) {
             Room room = catalog.room(join.seat().room());
             refuse(join, Reason.OVERLOADED, room != null && room.isCapped() ? "room_full" : "directory_full");
-        } else if (join.needsEarlierSeat && !verdict.hasEarlierSeat()) {
-            refuse(join, Reason.OVERLOADED, "seat_lost");
         } else if (join.generation < report.joining()) {
             refuse(join, Reason.UNAVAILABLE, "overtaken");
         } else if (raiseAbove(join, verdict.latest()) || raiseAbove(join, verdict.seated())) {

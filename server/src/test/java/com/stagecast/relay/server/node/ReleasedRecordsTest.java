@@ -1,5 +1,11 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.registry.watch.BrokerWatch;
+import com.stagecast.relay.control.registry.watch.Rolls;
+import com.stagecast.relay.control.registry.audience.Turnout;
+import com.stagecast.relay.control.registry.audience.QuotaKeeper;
+import com.stagecast.relay.protocol.env.Env;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -201,6 +207,27 @@ class ReleasedRecordsTest {
                 .extracting(name -> directory.generation(new Seat(FINAL, name)))
                 .containsExactly(1799419937215858L, 1799419828093289L, 1799419907686523L, 1799419934985206L);
         assertThat(directory.rooms()).containsExactly(FINAL);
+    }
+
+    @Test
+    void aCappedRoomOfTheFourthFormatGetsItsQuotasFromTheFirstLeader() throws Exception {
+        List<QuotaKeeper> keeper = new ArrayList<>();
+        RegistryState state = open(FOURTH, Source.BACKUP, Role.REGISTRY, "core-1", "", (context, mesh) -> {
+            RegistryState empty = new RegistryState(context, mesh, new Deaf());
+            Env env = context.env();
+            Rolls rolls = new Rolls(env, mesh, empty.speakers());
+            keeper.add(new QuotaKeeper(env, mesh, rolls, new BrokerWatch(env, mesh), new Turnout(env, mesh, rolls)));
+            return empty;
+        });
+        assertThat(state.catalog().rooms().capped()).isNotEmpty().noneMatch(room -> room.seatsIn("cell-1"));
+
+        List<Command> proposed = new ArrayList<>();
+        keeper.getFirst().tend(0, true, proposed::add);
+        state.apply(Command.toLogEntry(proposed));
+
+        assertThat(state.catalog().rooms().capped())
+                .allMatch(room -> room.seatsIn("cell-1") && room.quotas().reserved() == 0)
+                .anyMatch(room -> room.quotas().seats() == room.options().maxListeners());
     }
 
     @ParameterizedTest
