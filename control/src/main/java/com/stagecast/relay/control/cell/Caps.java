@@ -143,8 +143,9 @@ final class Caps {
             return;
         }
         boolean accountsForAll = leads && lookout.accountsForAll();
-        counts.long2ObjectEntrySet().removeIf(each -> mesh.catalog().hasEnded(each.getLongKey())
-                || (each.getValue().cap.seats() > 0 && taken(each.getLongKey(), each.getValue()) == 0));
+        counts.long2ObjectEntrySet()
+                .removeIf(each -> mesh.catalog().hasEnded(each.getLongKey())
+                        || (each.getValue().cap.seats() > 0 && taken(each.getLongKey(), each.getValue()) == 0));
         List<Long> full = new ArrayList<>();
         counts.forEach((id, count) -> {
             count.cap = count.cap.orNewer(Seat.Cap.of(mesh.catalog(), id, cell));
