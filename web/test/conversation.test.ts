@@ -44,7 +44,11 @@ async function allHear(guests: Guest[], talkers: Guest[]): Promise<void> {
     await eventually(`${guest.name} to hear "${wanted}"`, async () => {
       last = (await guest.heard(-24)).map((tones) => NAMES.filter((_, i) => (tones[i] ?? 0) > HEARD).join());
       return last.filter((each) => each === wanted).length >= 20;
-    }).catch((error) => assert.fail(`${error.message}, and got ${last.join(" / ")}`));
+    }).catch(async (error) => {
+      const told = () => JSON.stringify([probe.states, probe.listener?.status, probe.speaker?.status]);
+      const statuses = await Promise.all(guests.map(({ page }) => page?.evaluate(told)));
+      assert.fail(`${error.message}, and got "${last.join("/")}". The browsers were told:\n${statuses.join("\n")}`);
+    });
   }
 }
 

@@ -1,5 +1,8 @@
 package com.stagecast.relay.server.canary;
 
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.sdk.listen.Voice;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.CanaryState;
@@ -138,16 +141,33 @@ public final class Canary implements Machine {
 
     private Visit join(Room room, List<Address> servers, long nowNs) {
         String cell = context.self().cell();
-        Counter frames = counters.get("canary_frames_total");
         ListenerMachine listener = new ListenerMachine(
                 new Cage(env, Set.copyOf(servers), new Counters()),
                 new Relay(servers, context.identity().trust()),
                 tokens.mint(room.name()),
                 ListenerOptions.DEFAULT.preferring(cell),
-                _ -> {
-                    frames.increment();
-                    frameNs = env.nowNs();
-                });
+                new Ear());
         return new Visit(listener, room.id(), nowNs + STAY_NS);
+    }
+
+    /** It takes a stage as a player does. Otherwise each talk room that it visits would take up a mixer. */
+    private final class Ear implements ListenerEvents {
+        private final Counter frames = counters.get("canary_frames_total");
+
+        @Override
+        public void onFrame(Frame frame) {
+            frames.increment();
+            frameNs = env.nowNs();
+        }
+
+        @Override
+        public boolean wantsVoices() {
+            return true;
+        }
+
+        @Override
+        public void onVoice(Voice voice, Frame frame) {
+            onFrame(frame);
+        }
     }
 }
