@@ -79,3 +79,9 @@ which is 1.5% of a core. Nine more voices that are silent added nothing. These a
 
 Three browsers and a Java player, on seven cores of a busy machine, as `conversation.test.ts` runs them: no gap was over 43 ms when a broker
 and then a voice server were killed. On three cores, which is half of what the browser tests ask for, the same run had gaps of 789 ms and failed.
+
+Beside 300 other stages (`OTHER_STAGES=300`), on the same seven cores, the longest gap was 256 ms, in the voice whose way in was the killed server.
+The other stages had 99.999% of their frames, and none wrong. With 2,000, the load had not finished starting after five minutes on those cores.
+
+That try showed twelve stages being mixed, though nobody had asked for one stream. The cell's canary was a listener of the old kind, and took up a
+mixer in each room that it visited. It now takes tracks, and the test checks that nothing is mixed.

@@ -1,8 +1,5 @@
 package com.stagecast.relay.server.canary;
 
-import com.stagecast.relay.protocol.wire.Frame;
-import com.stagecast.relay.sdk.listen.Voice;
-import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.CanaryState;
@@ -12,13 +9,16 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.ListenerStats;
+import com.stagecast.relay.sdk.listen.Voice;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
