@@ -85,7 +85,7 @@ class ChartTest {
                 "../ops/chart",
                 "--reuse-values",
                 "--set",
-                "autoscaling.enabled=true,privateNetwork=true,metrics=true,tlsSecret=web,publicUrl=https://$NODE_NAME.test");
+                "autoscaling.enabled=true,privateNetwork=true,metrics=true,packetsPerSecond=2000000,tlsSecret=web,publicUrl=https://$NODE_NAME.test");
 
         assertThat(get("deployment/cell-1-voice").at("/spec/replicas").asInt())
                 .as("pods once the autoscaler is on")
@@ -99,6 +99,7 @@ class ChartTest {
         JsonNode template = get("deployment/cell-1-voice").at("/spec/template");
         assertThat(get("pdb/cell-1-voice").at("/spec/selector/matchLabels")).isEqualTo(template.at("/metadata/labels"));
         JsonNode container = template.at("/spec/containers/0");
+        assertThat(container.toString()).contains("\"--packets-per-second=2000000\"");
         Process pod = terminal.start(commandOf(container, template.at("/spec/volumes")));
         for (String probe : List.of("startupProbe", "livenessProbe", "readinessProbe")) {
             JsonNode request = container.get(probe).get("httpGet");

@@ -66,6 +66,7 @@ final class Gate {
 
     final Jam jam = new Jam();
     final Repeats repeats = new Repeats();
+    final CatchUp catchUp = new CatchUp();
     final Succession succession = new Succession();
     final Gaps gaps;
 
@@ -207,6 +208,9 @@ final class Gate {
             gaps.onWord(head.speaker(), nowNs);
         }
         boolean namesMissing = fresh == 0 && played > 0 && head.previous().isAfter(named.newest);
+        if (fresh == 0 && inTime && head.nextMs() > 0 && isInOrder(nowNs)) {
+            catchUp.onNothingMissing(head.nextMs() * Timing.MS, nowNs);
+        }
         heard.onAudio(head, stampUs, inTime, nowNs < lossyUntilNs, namesMissing, from.rttNs(), nowNs);
         if (heard.isOverloaded()) {
             jam.onOverload(nowNs);
@@ -260,6 +264,7 @@ final class Gate {
             gaps.onNextOfSpeaker(last, frame, nowNs);
         }
         gaps.onPlayed(nowNs);
+        catchUp.onPlayed(nowNs);
         current = stream;
         stream.last = frame;
         stream.lastPlayedNs = nowNs;

@@ -61,8 +61,10 @@ final class Navigator {
             return 0;
         }
         long silenceNs = Math.min(line.heard.knockAtNs(), line.heard.lastChanceNs());
+        Line standby = lines.standby();
+        long catchUpNs = standby == null ? Long.MAX_VALUE : gate.catchUp.dueNs(line, standby);
         long calmNs = gate.handoffSilentSinceNs() == Long.MAX_VALUE ? Math.min(calmUntilNs, silenceNs) : 0;
-        return Math.min(Math.max(dueNs, calmNs), line.heard.dueNs(nowNs));
+        return Math.min(Math.max(dueNs, calmNs), Math.min(catchUpNs, line.heard.dueNs(nowNs)));
     }
 
     /** Whether this line's audio changes nothing. */
@@ -331,6 +333,9 @@ final class Navigator {
         failover.covers.describeLink(unsteady, busy);
         if (server != null && failover.state() == Failover.State.TRUSTING) {
             dueNs = Math.min(dueNs, warnings.step(server, standby, gate, nowNs));
+        }
+        if (server != null) {
+            dueNs = Math.min(dueNs, gate.catchUp.step(server, standby, gate, nowNs));
         }
         Failover.Grade grade = server == null ? Failover.Grade.FAILING : server.heard.grade(cover, nowNs);
         Failover.Grade coverGrade = cover.grade(server == null ? cover : server.heard, nowNs);

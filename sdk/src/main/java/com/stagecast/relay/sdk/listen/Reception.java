@@ -83,6 +83,11 @@ final class Reception {
         return busy && nowNs - notBusyNs < FLAW_NS;
     }
 
+    /** Whether it has said so for longer than a stall explains, so that its network or the listener's is full. */
+    boolean staysBusy(long nowNs) {
+        return busy && nowNs - notBusyNs > Timing.SECOND;
+    }
+
     /** Whether it was too short of CPU, when it was last heard, to play to everybody within a frame's life. */
     boolean isOverloaded() {
         return busy && promiseNs > Timing.MAX_AGE_NS;

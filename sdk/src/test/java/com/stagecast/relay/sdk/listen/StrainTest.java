@@ -25,13 +25,16 @@ class StrainTest {
     }
 
     @Test
-    void aShortQueueCountsForMoreIfItLosesFrames() {
+    void lossCountsAsAShortQueueAndAddsNothingToALongerOne() {
         hear(1000, 1010, 0);
         hear(1020, 1080, 0);
         assertThat(heard.strainMs()).isBetween(45, 50);
 
         hear(1140, 1200, 5);
-        assertThat(heard.strainMs()).isBetween(90, 100);
+        assertThat(heard.strainMs()).isEqualTo(70);
+
+        hear(1260, 1420, 5);
+        assertThat(heard.strainMs()).isBetween(145, 150);
     }
 
     private void hear(long sentMs, long cameMs, int missed) {

@@ -55,6 +55,18 @@ class ClusterFileTest {
     }
 
     @Test
+    void aBudgetOfPacketsIsWrittenBackAndMustBeEnoughForTheSeats() {
+        String toml = FILE.replace("seats = 500", "seats = 500\npackets_per_second = 4667");
+        ClusterFile file = ClusterFile.parse(toml);
+
+        assertThat(file.node("one").tuning().packetsPerSecond()).isEqualTo(4667);
+        assertThat(ClusterFile.parse(file.toToml())).isEqualTo(file);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ClusterFile.parse(toml.replace("4667", "4666")))
+                .withMessageContaining("packets_per_second is too low for 500 seats, which need 4667");
+    }
+
+    @Test
     void aPublicUrlTakesThePlaceOfTheEdgesOwnAndIsWrittenBack() {
         ClusterFile file = ClusterFile.parse(FILE.replace("seats = 500", "public_url = \"https://example.com/live/\""));
 

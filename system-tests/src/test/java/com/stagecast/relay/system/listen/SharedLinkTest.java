@@ -65,9 +65,43 @@ class SharedLinkTest {
         List<Phone> inside = show.seat(100, 20);
         List<Phone> outside = show.seat(100, 20);
         show.run(3000);
+        double[] share = {0.1};
+        shareLink(show, inside, share, queueMs);
+
+        show.run(2000);
+        share[0] = 1.3;
+        show.run(2500);
+        inside.forEach(Phone::startCounting);
+        show.run(500);
+        assertThat(inside).allMatch(phone -> phone.played > 0);
+
+        show.run(5000);
+        inside.forEach(Phone::startCounting);
+        show.run(2000);
+        assertThat(inside).allMatch(phone -> phone.missed == 0 && phone.played >= 95);
+        assertThat(outside).allMatch(phone -> phone.missed == 0 && phone.moves == 0);
+    }
+
+    /** Thinned cover from a standby and a spare, beside the server's least, was more than it carries. */
+    @Test
+    @Slow
+    void aLinkThatStaysAtAThirdPlaysSomeFrames() {
+        Show show = new Show(1, 4, 1);
+        List<Phone> all = show.seat(200, 20);
+        List<Phone> inside = IntStream.range(0, 100).mapToObj(n -> all.get(2 * n)).toList();
+        show.run(3000);
+        shareLink(show, inside, new double[] {0.33}, 1000);
+        show.run(6000);
+
+        inside.forEach(Phone::startCounting);
+        show.run(4000);
+        assertThat(inside).allMatch(phone -> phone.played > 30);
+    }
+
+    /** The link carries the first element's share of what they need at one frame a datagram. */
+    private static void shareLink(Show show, List<Phone> inside, double[] share, int queueMs) {
         double need = inside.size() * 50 * 139;
         long[] freeNs = {0};
-        double[] share = {0.1};
         int[] length = {0};
         show.loses = (_, _, datagram) -> {
             length[0] = datagram.length + 28;
@@ -83,19 +117,6 @@ class SharedLinkTest {
             freeNs[0] = show.world.nowNs() + queuedNs + (long) (length[0] * 1e9 / (share[0] * need));
             return queuedNs;
         };
-
-        show.run(2000);
-        share[0] = 1.3;
-        show.run(2500);
-        inside.forEach(Phone::startCounting);
-        show.run(500);
-        assertThat(inside).allMatch(phone -> phone.played > 0);
-
-        show.run(5000);
-        inside.forEach(Phone::startCounting);
-        show.run(2000);
-        assertThat(inside).allMatch(phone -> phone.missed == 0 && phone.played >= 95);
-        assertThat(outside).allMatch(phone -> phone.missed == 0 && phone.moves == 0);
     }
 
     /** Five times, it all but stops for 300 ms, and then catches up. At first that looks just like a link that is full. */

@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.Stall;
 import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
+import com.stagecast.relay.protocol.env.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -137,6 +138,23 @@ class SlowMachineTest {
         }
 
         assertThat(show.count("covers_total")).isZero();
+    }
+
+    /** The roll call cannot see this. One overtaken datagram has made the link look lossy, so cover would be asked for only after 390 ms. */
+    @Test
+    void datagramsThatAServersHostHoldsUpCostUnder250Ms() {
+        seat(100);
+        Address from = slow.process().address();
+        long[] heldUntilNs = {show.world.nowNs() + 100 * MS};
+        show.accessNs = (sender, _) -> sender.equals(from) && heldUntilNs[0] - show.world.nowNs() > 80 * MS ? 50 * MS : 0;
+        show.run(2000);
+
+        heldUntilNs[0] = show.world.nowNs() + 300 * MS;
+        show.accessNs = (sender, _) -> sender.equals(from) ? Math.max(0, heldUntilNs[0] - show.world.nowNs()) : 0;
+        show.run(2000);
+
+        assertThat(show.worstGapMs()).isLessThan(250);
+        assertThat(show.mostMissed()).isZero();
     }
 
     private void seat(int seatsPerServer) {

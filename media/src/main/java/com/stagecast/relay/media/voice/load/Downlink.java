@@ -21,7 +21,7 @@ public final class Downlink {
     static final int LOSS_MS = Request.MOST_STRAIN_FROM_LOSS_MS;
 
     /** With the way itself and a bundle, frames expire in such a queue. */
-    private static final int EXPIRING_MS = 300;
+    static final int EXPIRING_MS = 300;
 
     /** A queue that is this long, beyond the link's jitter, will be so by the time that sending less can show. */
     private static final int HARMFUL_MS = 230;

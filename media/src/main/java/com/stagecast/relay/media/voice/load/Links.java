@@ -19,6 +19,7 @@ public final class Links {
     private int all;
     private int newcomers;
     private int slow;
+    private int late;
     private int losing; // or queued
     private int strained; // either of those
     private int leftOut; // the frames of a cycle that they are not sent, added up
@@ -39,6 +40,11 @@ public final class Links {
         return slow >= Math.max(LEAST_CROWD, all / ONE_IN);
     }
 
+    /** Whether frames expire in the queues of so many. */
+    public boolean isCrowdLate() {
+        return late >= Math.max(LEAST_CROWD, all / ONE_IN);
+    }
+
     /** Whether most lose datagrams or have a queue, which a crowd of radios does not do at once. */
     public boolean areMostLosing() {
         return all >= QUORUM && isMost(losing, all);
@@ -48,9 +54,9 @@ public final class Links {
         return all >= QUORUM && 2 * losing > all;
     }
 
-    /** The same, or they are thinned so that they do not. */
-    public boolean areMostStrained() {
-        return all >= QUORUM && isMost(strained, all);
+    /** Whether a quarter lose datagrams, have a queue or are slow. Whoever asks this server for cover is then likely to share their link. */
+    public boolean areManyStrained() {
+        return all >= QUORUM && 4 * strained >= all;
     }
 
     /** The queue that the sample reports on average. */
@@ -74,6 +80,7 @@ public final class Links {
         all += sign;
         newcomers += link.isNew() ? sign : 0;
         slow += link.isSlow() ? sign : 0;
+        late += ms >= Downlink.EXPIRING_MS ? sign : 0;
         losing += ms >= Downlink.LOSS_MS ? sign : 0;
         strained += link.isSlow() || ms >= Downlink.LOSS_MS ? sign : 0;
         leftOut += (Thinning.CYCLE - link.kept()) * sign;
@@ -92,6 +99,7 @@ public final class Links {
         sum.all = all + other.all;
         sum.newcomers = newcomers + other.newcomers;
         sum.slow = slow + other.slow;
+        sum.late = late + other.late;
         sum.losing = losing + other.losing;
         sum.strained = strained + other.strained;
         sum.leftOut = leftOut + other.leftOut;

@@ -74,6 +74,7 @@ public final class Pace {
     private long allOverrunNs = Long.MIN_VALUE / 2;
     private long saturatedNs = Long.MIN_VALUE / 2;
     private OwnLink link = OwnLink.CALM;
+    private boolean hasHelp;
     private boolean mayShed = true;
     private long nowNs;
 
@@ -164,9 +165,9 @@ public final class Pace {
         return nowNs - inVainNs < MEMORY_NS;
     }
 
-    /** Whether slow listeners are thinned. They are not while the server's own link seems to be the cause, and standbys can help. */
+    /** Whether slow listeners are thinned. They are not while the server or its own link seems to be the cause, and standbys can help. */
     public boolean mayThin() {
-        return mayShed || nowNs - suspectNs > Timing.SECOND;
+        return !hasHelp || nowNs - suspectNs > Timing.SECOND;
     }
 
     /** One late round may be the backlog of a stall, which is over. */
@@ -181,8 +182,13 @@ public final class Pace {
                 : Strain.Delivery.ON_TIME;
     }
 
-    public boolean mayShed() {
-        return mayShed;
+    /** See {@link Outlook#hasHelp}. */
+    public void setHasHelp(boolean has) {
+        hasHelp = has;
+    }
+
+    public boolean hasHelp() {
+        return hasHelp;
     }
 
     /** See {@link Outlook#mayShed}. */
@@ -286,7 +292,7 @@ public final class Pace {
         saturatedNs = isSaturated() ? nowNs : saturatedNs;
         // Listeners take the time that a slow wave needs for a queue.
         link = wasSaturated() && !isCongested() ? OwnLink.CALM : newLink;
-        suspectNs = link.isSuspect() ? nowNs : suspectNs;
+        suspectNs = link.isSuspect() || isBehind() ? nowNs : suspectNs;
         queuedNs = link.queueNs() > 0 ? nowNs : queuedNs;
         crowd = isCongested() ? Math.max(crowd, link.listeners()) : 0;
         if (link.listeners() * FEW_IN < crowd) { // Those who filled it have gone.

@@ -85,8 +85,14 @@ final class LinkBudget {
         if (isSeated) {
             return link.isSlow() ? new Thinning(link.kept(), phase, links().isCrowdSlow()) : null;
         }
-        int kept = owed > terms().mostOwed ? 1 : links().areMostStrained() ? Thinning.CYCLE : 0;
+        int kept = owed > terms().mostOwed ? 1 : links().areManyStrained() ? Thinning.CYCLE : 0;
         return kept == 0 ? null : new Thinning(kept, phase, false);
+    }
+
+    /** Whether a standby's cover has been in vain while a crowd's frames expire. Even a thinned one would keep their queue from draining. */
+    boolean isCutOff(long nowNs) {
+        owe(0, nowNs);
+        return !isSeated && owed > terms().mostOwed && links().isCrowdLate();
     }
 
     /** Takes a seated listener's ping, and says whether a change of its strain may have been the reason for it. */
@@ -108,7 +114,7 @@ final class LinkBudget {
         if (ping.experience() != null) {
             link.onExperience(ping.experience());
         }
-        boolean isNews = link.onReport(ms, ping.askedNs(), areMostLosing && pace.mayShed(), nowNs);
+        boolean isNews = link.onReport(ms, ping.askedNs(), areMostLosing && !pace.hasHelp(), nowNs);
         if (sharesLoss) {
             link.onFull(nowNs);
         }

@@ -35,7 +35,7 @@ final class Playback extends Recipient {
     private boolean inDoubt;
     private boolean isThinned;
     private byte repeats;
-    private int coveredAfter; // the hash of the mark in its last request for cover
+    private int helpedAfter; // the hash of the mark in its last request for cover or a repair
 
     Playback(Shared server, RoomAudio audio, Session session) {
         super(session, server.env().random());
@@ -129,11 +129,7 @@ final class Playback extends Recipient {
      * and has played nothing since it last asked, may have lost the frames that were made up for it.
      */
     void cover(Mark after, long nowNs) {
-        boolean isStuck = !after.equals(Mark.NONE) && after.hashCode() == coveredAfter;
-        coveredAfter = after.hashCode();
-        if (!isStuck && !after.equals(Mark.NONE)) {
-            budget.onHearing(nowNs);
-        }
+        boolean isStuck = isStuckAt(after, nowNs);
         if (plays()) {
             long askedNs = coverEndNs - COVER_NS;
             coverEndNs = nowNs + COVER_NS;
@@ -150,6 +146,8 @@ final class Playback extends Recipient {
             // The cell would have noticed a death. Overload explains the listener's doubt, and a second stream would
             // make it worse.
             server.env().counters().dropped("cover_while_busy").increment();
+        } else if (budget.isCutOff(nowNs)) {
+            server.env().counters().dropped("cover_to_slow_link").increment();
         } else {
             coverEndNs = nowNs + COVER_NS;
             place(nowNs);
@@ -161,7 +159,18 @@ final class Playback extends Recipient {
         }
     }
 
+    /** Whether it has played nothing since it last asked for help. If it has, the help was not in vain. */
+    private boolean isStuckAt(Mark after, long nowNs) {
+        boolean isStuck = !after.equals(Mark.NONE) && after.hashCode() == helpedAfter;
+        helpedAfter = after.hashCode();
+        if (!isStuck && !after.equals(Mark.NONE)) {
+            budget.onHearing(nowNs);
+        }
+        return isStuck;
+    }
+
     void onResend(Request.Resend resend, long nowNs) {
+        isStuckAt(resend.after(), nowNs);
         if (server.pace().isBusy()) {
             server.env().counters().dropped("resend_while_busy").increment();
         } else if (budget.thinning() != null
@@ -211,7 +220,7 @@ final class Playback extends Recipient {
 
     /** Puts it in the wave that fits its state. */
     void place(long nowNs) {
-        place((isSeated && !inDoubt) || (nowNs < coverEndNs && !playsUnasked()) ? "" : behind, nowNs);
+        place((isSeated && !inDoubt) || (nowNs < coverEndNs && !playsUnasked() && !budget.isCutOff(nowNs)) ? "" : behind, nowNs);
     }
 
     private void place(String waitingFor, long nowNs) {
