@@ -206,7 +206,7 @@ final class Navigator {
         }
         nextNs = Math.min(nextNs, Math.min(lines.onTick(nowNs), gate.repair(null, null, nowNs)));
         silentSinceNs = hears ? 0 : silentSinceNs == 0 ? nowNs : silentSinceNs;
-        search.pursue(Search.Goal.NONE, null, nowNs);
+        search.pursue(Search.Goal.NONE, null, false, nowNs);
         nextNs = Math.min(nextNs, search.onTick(nowNs));
         report(lines.server(), hears, nowNs);
         return nextNs;
@@ -252,7 +252,8 @@ final class Navigator {
         if (goal != Search.Goal.NONE) {
             search.distrust(lines.addresses());
         }
-        search.pursue(goal, inHand == null ? null : inHand.address, nowNs);
+        boolean answers = inHand != null && (server == null || server.answers(nowNs) || gate.jam.isOverload(nowNs));
+        search.pursue(goal, inHand == null ? null : inHand.address, answers, nowNs);
         return search.onTick(nowNs);
     }
 

@@ -54,6 +54,7 @@ final class Search implements Locator.Events, Race.Owner {
     private String cell = "";
     private String preferredCell;
     private Goal goal = Goal.NONE;
+    private boolean skippedAnswers;
     private @Nullable Address skipped;
     private List<Address> known = List.of(); // to be tried before any door is asked
     private List<Address> failing = List.of();
@@ -176,8 +177,9 @@ final class Search implements Locator.Events, Race.Owner {
     }
 
     /** Sets what to look for, and a server that will not do. Once a hello has gone, only a move to another cell is called off. */
-    void pursue(Goal newGoal, @Nullable Address notThis, long nowNs) {
-        boolean hasLostServer = skipped != null && notThis == null;
+    void pursue(Goal newGoal, @Nullable Address notThis, boolean itAnswers, long nowNs) {
+        boolean hasLostServer = skippedAnswers && !itAnswers;
+        skippedAnswers = itAnswers;
         skipped = notThis;
         if (hasLostServer && askAtNs != Long.MAX_VALUE) {
             // A jam's long pause is for a listener whose server still answers.
@@ -201,7 +203,7 @@ final class Search implements Locator.Events, Race.Owner {
 
     void stop() {
         race.stop();
-        pursue(Goal.NONE, null, 0);
+        pursue(Goal.NONE, null, false, 0);
     }
 
     /** Takes a door's or a server's answer that is not sealed, with its type and number read. */
@@ -555,7 +557,7 @@ final class Search implements Locator.Events, Race.Owner {
     }
 
     private long pauseNs(long atLeastNs) {
-        long jamNs = skipped == null ? 0 : 3 * jam.waitNs(env.nowNs());
+        long jamNs = skippedAnswers ? 3 * jam.waitNs(env.nowNs()) : 0;
         long firstNs =
                 excused > failures ? FIRST_PAUSE_NS / 4 : FIRST_PAUSE_NS; // Whoever is sent on is expected elsewhere.
         long scatterNs = Locator.longestPauseNs(firstNs, failures == 0 ? 0 : env.nowNs() - begunNs);

@@ -243,7 +243,7 @@ public final class Broadcast implements DatagramWave.Author {
         // A promise of more than a frame's life tells a listener that no request would help.
         long patienceNs = Math.max(pace.patienceNs(), thinning == null || !pace.mayThin() ? 0 : thinning.patienceNs());
         fanOut.startBody(
-                AudioHead.flags(isFeedAlive(), speaker, busy, pace.isTight(), schedule.isLull(nowNs), unasked),
+                AudioHead.flags(isFeedAlive(), speaker, busy, pace.isNearlyFull(), schedule.isLull(nowNs), unasked),
                 promiseNs == 0 ? 0 : ms(promiseNs + patienceNs),
                 ms(schedule.holdNs(wave == null ? schedule.datagrams : wave.tempo())),
                 chained ? backlog.grantBefore(from) : Mark.NONE.grant(),

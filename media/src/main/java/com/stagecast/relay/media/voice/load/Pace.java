@@ -167,7 +167,16 @@ public final class Pace {
 
     /** Whether slow listeners are thinned. They are not while the server or its own link seems to be the cause, and standbys can help. */
     public boolean mayThin() {
-        return !hasHelp || nowNs - suspectNs > Timing.SECOND;
+        return !isAloneInTrouble();
+    }
+
+    /** Whether listeners should be slow to ask for help. A stall counts as load, but is no reason to spare standbys that have time. */
+    public boolean isNearlyFull() {
+        return isTight() && !isAloneInTrouble();
+    }
+
+    private boolean isAloneInTrouble() {
+        return hasHelp && nowNs - suspectNs <= Timing.SECOND;
     }
 
     /** One late round may be the backlog of a stall, which is over. */

@@ -48,6 +48,7 @@ final class LinkBudget {
     private byte covered; // the frames of each cycle that it is sent because it has asked for cover
     private boolean isCounted;
     private boolean isSampled;
+    private boolean isCutOff;
     private boolean isAskedForNews; // by the last pong
 
     /**
@@ -92,7 +93,9 @@ final class LinkBudget {
     /** Whether a standby's cover has been in vain while a crowd's frames expire. Even a thinned one would keep their queue from draining. */
     boolean isCutOff(long nowNs) {
         owe(0, nowNs);
-        return !isSeated && owed > terms().mostOwed && links().isCrowdLate();
+        isCutOff = !isSeated && price() > 1 && (isCutOff || (owed > terms().mostOwed && links().isCrowdLate()));
+        isCutOff &= owed > 0;
+        return isCutOff;
     }
 
     /** Takes a seated listener's ping, and says whether a change of its strain may have been the reason for it. */
