@@ -60,3 +60,10 @@ Phones whose way gets 100 ms longer, with jitter and loss, played 82 to 86%, and
 - **Giving the whole cell's queue time too** cost `network-overload` gaps of 670 to 860 ms, against a limit of 500. So that case keeps the early cut.
 - **Ending the thinning only if the queue drained faster than thinning explains** left a mistake costing 73 to 92 frames. The trial made that 23 to 43, and is simpler.
 - **Without the report of loss,** a queue of 200 ms was never thinned. It was taken for a longer way, repairs began again, and the link was over 1.25 times for 2 s.
+
+## On real processes
+
+1,500 listeners on two servers, on three cores of a busy machine. Every 4 s the listeners' process was all but stopped for 230 ms. One run each: the servers left out 69,556 frames before, and 948 after.
+There the whole cell is behind one host, which is the case that still gets no time.
+
+A full cell on machines that lost 18% of their time still counted 719,000 frames. One listeners' host fell up to 908 ms behind, and its listeners missed 961,000. Before the rejoin, those of each other host missed 10,000 to 25,000.

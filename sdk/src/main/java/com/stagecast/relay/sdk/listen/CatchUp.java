@@ -46,7 +46,8 @@ final class CatchUp {
     long step(Line server, Line standby, Gate gate, long nowNs) {
         if (nowNs >= dueNs(server, standby)) {
             sinceNs = NEVER;
-            // A cell that is short of CPU or of bandwidth has no help to give, and each request would take more of those.
+            // A cell that is short of CPU or of bandwidth has no help to give, and each request would take more of
+            // those.
             boolean isCellFull = gate.isJammed() || server.heard.isTight() || server.heard.staysBusy(nowNs);
             if (!isCellFull && !gate.mark().equals(Mark.NONE)) {
                 standby.send(new Request.Resend(gate.mark(), Mark.LAST));

@@ -88,7 +88,8 @@ class SharedLinkTest {
     void aLinkThatStaysAtAThirdPlaysSomeFrames() {
         Show show = new Show(1, 4, 1);
         List<Phone> all = show.seat(200, 20);
-        List<Phone> inside = IntStream.range(0, 100).mapToObj(n -> all.get(2 * n)).toList();
+        List<Phone> inside =
+                IntStream.range(0, 100).mapToObj(n -> all.get(2 * n)).toList();
         show.run(3000);
         shareLink(show, inside, new double[] {0.33}, 1000);
         show.run(6000);

@@ -9,11 +9,11 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.Stall;
 import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
-import com.stagecast.relay.protocol.env.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -146,7 +146,8 @@ class SlowMachineTest {
         seat(100);
         Address from = slow.process().address();
         long[] heldUntilNs = {show.world.nowNs() + 100 * MS};
-        show.accessNs = (sender, _) -> sender.equals(from) && heldUntilNs[0] - show.world.nowNs() > 80 * MS ? 50 * MS : 0;
+        show.accessNs =
+                (sender, _) -> sender.equals(from) && heldUntilNs[0] - show.world.nowNs() > 80 * MS ? 50 * MS : 0;
         show.run(2000);
 
         heldUntilNs[0] = show.world.nowNs() + 300 * MS;

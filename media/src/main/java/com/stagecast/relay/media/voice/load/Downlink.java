@@ -204,7 +204,7 @@ public final class Downlink {
         leastMs = (short) Math.min(leastMs, ms);
         baseMs = (short) Math.min(baseMs, ms);
         if (ms - baseMs <= Math.max(jitterMs, 2 * NEWS_MS)) {
-            onDrained(askedNs, nowNs);
+            onDrained(askedNs);
         } else {
             onQueue(askedNs, isCellQueued, nowNs);
         }
@@ -303,7 +303,7 @@ public final class Downlink {
     }
 
     /** By the listener's clock, a queue shrinks by as many times what is sent as the link carries besides. */
-    private void onDrained(long askedNs, long nowNs) {
+    private void onDrained(long askedNs) {
         if (isSlow() && lastMs - baseMs < LOSS_MS && peakMs - lastMs > LOSS_MS) {
             float drain = (float) (peakMs - lastMs) * Timing.MS / Math.max(1, askedNs - peakNs);
             carries = Math.clamp(LEAST * (1 + drain), carries, WHOLE);

@@ -9,6 +9,7 @@ package com.stagecast.relay.media.voice.load;
  * @param mayShed whether frames may be left out for this server's own trouble, since no healthy seats can take its listeners
  * @param leastFrames the smallest bundle that its {@link PacketBudget} allows
  */
-public record Outlook(long readDelayNs, OwnLink link, double growth, boolean hasHelp, boolean mayShed, int leastFrames) {
+public record Outlook(
+        long readDelayNs, OwnLink link, double growth, boolean hasHelp, boolean mayShed, int leastFrames) {
     public static final Outlook CALM = new Outlook(0, OwnLink.CALM, 1, false, true, 1);
 }

@@ -220,7 +220,11 @@ final class Playback extends Recipient {
 
     /** Puts it in the wave that fits its state. */
     void place(long nowNs) {
-        place((isSeated && !inDoubt) || (nowNs < coverEndNs && !playsUnasked() && !budget.isCutOff(nowNs)) ? "" : behind, nowNs);
+        place(
+                (isSeated && !inDoubt) || (nowNs < coverEndNs && !playsUnasked() && !budget.isCutOff(nowNs))
+                        ? ""
+                        : behind,
+                nowNs);
     }
 
     private void place(String waitingFor, long nowNs) {

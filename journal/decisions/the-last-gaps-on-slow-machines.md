@@ -1,0 +1,57 @@
+# The last gaps on slow machines
+
+## The problem
+
+A full cell on machines that lost 18% of their time gave gaps of 386 to 453 ms on clean links, with no fault. `slow-machines.toml` missed 250 ms on about half of its seeds.
+
+A smaller case shows the same in a tenth of the time: four full servers, so that nobody can be moved, of which one replays host 64 or 74, the trace's two worst. We printed the last datagrams of each listener with a long gap.
+
+| What the listener saw | Why no cover came in time |
+|---|---|
+| Silence from a server that had said that it was busy | It then waits 390 ms. The roll call sees nothing if only a send, or the host's way out, has stalled |
+| A later datagram, with a hole before it | It asked the stalled server for the repair, again and again. And one overtaken datagram makes its link count as lossy for a minute, which also means 390 ms |
+| Old datagrams and old repairs | Each renewed the server's promise |
+| Cover that began a frame or two too late | The hole was asked of the server |
+
+In each case a healthy standby had the frames, and was not asked.
+
+## The rule
+
+A listener within 70 ms of its standby that has played nothing for 170 ms, less a round trip, asks the standby once for all that follows its mark. That is `CatchUp`. It is the protocol's `Resend`, so it starts no cover and no trial.
+It does not ask if its server is nearly full, or has been busy for a second. A server that alone is late no longer says that it is nearly full.
+
+The standby's budget had refused up to 3,700 such repairs in a run, since only a request for cover could show that a listener hears. A repair's mark now does too.
+
+## What it gains
+
+The longest gap of a settled listener, in ms. Seeds 4 to 6 were not tuned to.
+
+| | Host 64 | Host 74 |
+|---|---|---|
+| Before, seeds 1 to 3 | 343, 254, 349 | 298, 294, 277 |
+| With no exception for a full cell, seeds 4 to 6 | 189, 193, 233 | 183, 187, 184 |
+| Not if the server says that it is nearly full, seeds 4 and 5 | 277, 251 | 216, 287 |
+| As it is now, seeds 4 and 5 | 218, **381** | 222, 206 |
+
+Released apps gain nothing from this.
+
+## What failed
+
+- **Mending each case by itself** took five changes: overtaking is no loss, a cap on the wait, no busy flag while standbys have time, a mark in every request for cover, and holes asked of the standby. Together they gave 246 to 335 ms, and ten times the covers.
+- **No larger bundles for a wait that stolen time caused** gave 236 to 315 ms if it took 70% load to raise them, and 210 to 328 if nothing did. The worst listener then lost up to 2.5%, because those hosts are really short of CPU.
+- **Asking in a full cell too** cost servers that were a third over their capacity 11% of the frames, and doubled the moves behind a link that drops 40%. Going by the listener's share of loss did not help, since thinned datagrams hide it.
+
+## Two more faults of the standby's budget
+
+**A link that stayed at 45% behind a deep queue played 1%.** The server, the standby and the spare each sent their least, a quarter of the stream, so the queue never drained. A standby now stops a cover that was in vain while a crowd's frames expire, and such a link plays about 28%.
+Stopping it on any link that seems full doubled the moves behind a link that only drops, because listeners then dial the spare, whose budget is fresh.
+
+**Cover won trials by chance on a link that drops,** each time that the servers tried smaller bundles again: 25 to 33 moves, against a limit of 21. A standby now marks its cover as poor once a quarter of its own listeners are strained, where it took two thirds. That gave 12 to 20.
+
+## What stands in the way
+
+- **Standbys still send over 3% on some seeds.** A machine like host 64 is absent 25 times in 36 s, and each absence is covered for about half a second. Seed 104 has four such machines of ten, and the other six fill their seats, so 800 listeners stay on a slow one.
+  Since the SDK now helps itself, the roll call could wait longer. That would lengthen the gaps of released apps, and was not tried.
+- **After the rejoin of that full cell, a few listeners had gaps of 1.2 to 1.5 s.** All were on the five hosts that had been nearly empty, because they were slow or had restarted. The other servers' seats were still held by the old sessions, so these five got 120,000 to 140,000 datagrams a second, against 55,000.
+  The rig's one thread for incoming trunks was saturated there, and held datagrams for 500 to 1,100 ms. A clock that is read through such a way makes every frame look too old. In the simulation such listeners move within 220 ms, unless nearly all of their servers are like that.
+- **Browsers are not moved off a slow server.**
