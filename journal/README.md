@@ -63,6 +63,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A cued hand-off](decisions/cued-hand-off.md)
 - [Cheaper hand-offs, and refusals that cost the leader nothing](decisions/cheaper-hand-offs.md)
 - [Mixing several voices before the floor](decisions/mixing-before-the-floor.md)
+- [Mixers use libopus, in processes of their own, and only where a mix is needed](decisions/mixers-in-processes.md)
 - [Players mix a stage themselves](decisions/mixing-in-the-client.md)
 - [Two recorders whose copies meet in the store](decisions/recording.md)
 - [Timeouts, caps and totals from one feed of changed counts](decisions/rooms-that-clean-up.md)
@@ -181,6 +182,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [What a simulated listener costs](decisions/simulated-listeners.md)
 - [A drill on many hosts with no conductor](decisions/drills-on-hosts.md)
 - [A rig that gives a verdict](decisions/a-rig-that-gives-a-verdict.md)
+- [A stall of a speakers' host is excused too](decisions/a-speakers-host-stalls.md)
 - [An access network for a million simulated listeners](decisions/trunks.md)
 - [A quick test loop](decisions/quick-test-loop.md)
 - [CI on a busy host](decisions/ci-on-a-busy-host.md)

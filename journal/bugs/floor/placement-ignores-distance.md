@@ -22,4 +22,7 @@ A speaker's round trip of 45 ms, a phone's of 180 and its jitter of 40 make a pa
 Regions 1 and 3, or 2 and 4, would leave at most 101 ms, but each of those pairs is in one lane. With the same four regions listed in the order 1, 3, 2, 4, the rooms get those pairs, and the scenario passes with 99.7% and 236 ms.
 So the cause is which lanes a region runs, and a region that runs both can be paired with any other. Some distances leave no good pair at all, and only a lane that follows each speaker would help there.
 
+**Since then.** The rig dealt brokers round the regions one by one, which gave each of four regions one lane, also in the night. It now runs both lanes in each, as the manual asks. The scenario then has eight working brokers instead of four, and passes with 99.6% for the worst listener and 237 ms; just before, it had 80% and 261 ms.
+That is a change of layout and not of the registry, which has only learnt to weigh just the cells that a room lists. A room still does not follow its people. Moving one takes two slots off their lane for 2 s, and a night would do that all the time.
+
 **Tests.** `LanesApartTest.givesARoomTheBrokersWhoseWorstPathIsShortest`. `aFarPhoneHearsASpeakerOfItsOwnRegionThoughNeitherBrokerIsThere` is expected to fail.
