@@ -6,8 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import com.stagecast.relay.player.sound.Opus;
 import com.stagecast.relay.player.sound.Pcm;
 import com.stagecast.relay.protocol.wire.Frame;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -35,15 +33,15 @@ public final class LibOpus implements Opus {
 
     private LibOpus() {}
 
-    /** Throws {@link UncheckedIOException}, which says what to install, if the library is missing. */
+    /** Throws {@link IllegalStateException}, which says what to install, if the library is missing. */
     public static SymbolLookup load() {
         try {
             return SymbolLookup.libraryLookup("libopus.so.0", Arena.global());
         } catch (IllegalArgumentException missing) {
-            throw new UncheckedIOException(new IOException(
+            throw new IllegalStateException(
                     "no stage can be mixed here, because libopus.so.0 was not found. Install the package libopus0"
                             + " (Debian, Ubuntu) or opus (Red Hat, Amazon Linux)",
-                    missing));
+                    missing);
         }
     }
 

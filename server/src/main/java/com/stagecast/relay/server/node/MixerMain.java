@@ -16,7 +16,6 @@ import com.stagecast.relay.protocol.wire.Reader;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,8 +49,8 @@ public final class MixerMain {
     public static void main(String[] args) throws IOException {
         try {
             LibOpus.load();
-        } catch (UncheckedIOException missing) {
-            System.out.println(missing.getCause().getMessage()); // the node logs it
+        } catch (IllegalStateException missing) {
+            System.out.println(missing.getMessage()); // the node logs it
             System.exit(1);
         }
         Thread.ofPlatform().name("mixer-warm-up").daemon().start(() -> new TrialStage(2).run(WARM_UP_BLOCKS));
