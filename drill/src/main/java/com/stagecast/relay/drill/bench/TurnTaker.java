@@ -39,15 +39,15 @@ final class TurnTaker implements Machine {
         long offsetNs = offsetNs(room, voice, voices);
         long count = 0;
         for (long n = Math.ceilDiv(fromNs - offsetNs, FRAME_NS); offsetNs + n * FRAME_NS < untilNs; n++) {
-            count += n % (voices * TURN_FRAMES) < LOUD_FRAMES ? 1 : 0;
+            count += n % ((long) voices * TURN_FRAMES) < LOUD_FRAMES ? 1 : 0;
         }
         return count;
     }
 
     /** Rooms are spread over the cycle, to the millisecond. */
     private static long offsetNs(int room, int voice, int voices) {
-        long cycleMs = voices * TURN_FRAMES * FRAME_NS / Timing.MS;
-        return -(room * 7919L % cycleMs * Timing.MS + voice * TURN_FRAMES * FRAME_NS);
+        long cycleMs = FRAME_NS * voices * TURN_FRAMES / Timing.MS;
+        return -(room * 7919L % cycleMs * Timing.MS + FRAME_NS * voice * TURN_FRAMES);
     }
 
     @Override
