@@ -138,7 +138,8 @@ final class Occupancy {
     private @Nullable SeatClaim last(boolean hearingFirst) {
         int last = 0;
         for (int i = 1; i < size; i++) {
-            if (hearingFirst && kind(i).hears() != kind(last).hears() ? kind(i).hears() : claims[i] >= claims[last]) {
+            boolean onlyOneHears = hearingFirst && kind(i).hears() != kind(last).hears();
+            if (onlyOneHears ? kind(i).hears() : claims[i] >= claims[last]) {
                 last = i;
             }
         }
