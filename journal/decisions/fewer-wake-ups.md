@@ -31,7 +31,7 @@ The rows for Java are sums of a flat profile, in which no method had over 15.
 - The guard is set again once a frame's waves have left, so it lies beyond the next frame.
 
 **A server sent each peer 27 datagrams a second, and now sends 15.** Both ends pinged both links five times a second, and each ping was answered. Now the report keeps one direction of a link alive, and its echo the other.
-A full ping goes once a second for the clocks, and in every round while the link is overdue or the server distrusts its own wall clock. So a lossy link gets the pings that it had.
+A full ping goes once a second for the clocks, and in every round while the link is overdue or the server distrusts its own wall clock. So a lossy link gets its old pings back after one miss. By our calculation, one that loses a fifth is down about five times as often as before, which is still rarer than three lost reports.
 
 ## What it gains
 
