@@ -24,6 +24,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Any awake thread runs an overdue turn](decisions/helping-a-stalled-thread.md)
 - [Less work for each frame](decisions/less-for-each-frame.md)
 - [Fewer wake-ups and fewer datagrams between voice servers](decisions/fewer-wake-ups.md)
+- [What a frame of a small room costs](decisions/small-rooms.md)
 - [A broker on several cores](decisions/broker-threads.md)
 - [Main rooms get the spares](decisions/main-slots.md)
 - [The catalog for a million rooms](decisions/catalog-for-a-million-rooms.md)

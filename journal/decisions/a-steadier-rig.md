@@ -41,6 +41,7 @@ That is harsher than a hypervisor in one way: it stops a thread at any instructi
 
 So the rig is steadier, and **no cheaper**. The larger collections cost a little in a rejoin.
 Helping alone, in one run each on a busy machine, took the worst gap from 412 to 239 ms and left the worst lag at 212, against 219. That led us to the collector.
+The spares had one run on a busy machine. While threads were stopped, the worst delay of trunks to the voice host was 4 ms in the median second, against 42 without them. Their capacity in a stampede was not measured.
 
 ## What stands in the way
 

@@ -36,9 +36,8 @@ class PeerTrafficTest {
     void theirLinksStayUpThoughATwentiethOfTheirDatagramsIsLost() {
         show.run(2000);
         Random luck = new Random(1);
-        show.loses = (from, to, _) -> (isOf(one, from) || isOf(other, from))
-                && (isOf(one, to) || isOf(other, to))
-                && luck.nextInt(20) == 0;
+        show.loses = (from, to, _) ->
+                (isOf(one, from) || isOf(other, from)) && (isOf(one, to) || isOf(other, to)) && luck.nextInt(20) == 0;
 
         assertThat(looksWithALinkDown(30_000)).isZero();
     }
