@@ -53,7 +53,7 @@ class ConversationTest {
         assertThat(all[11].buffer.talking()).containsExactly("g2", "g3", "g4");
         assertThat(all[11].heardOf(all[1], sinceNs)).isEmpty();
         for (int loud = 2; loud < 5; loud++) {
-            assertThat(all[11].longestGapMs(all[loud], sinceNs)).isLessThanOrEqualTo(30);
+            assertHearsEveryFrame(all[11], all[loud], sinceNs);
         }
     }
 
@@ -87,8 +87,8 @@ class ConversationTest {
         long offNs = show.now();
         show.run(2000);
 
-        assertThat(cy.longestGapMs(ann, sinceNs)).isLessThanOrEqualTo(30);
-        assertThat(cy.longestGapMs(bo, sinceNs)).isLessThanOrEqualTo(30);
+        assertHearsEveryFrame(cy, ann, sinceNs);
+        assertHearsEveryFrame(cy, bo, sinceNs);
         assertThat(ann.heardOf(cy, sinceNs)).allMatch(each -> each.atNs() <= offNs);
     }
 
@@ -166,6 +166,15 @@ class ConversationTest {
         for (Guest voice : List.of(ann, bo, cy)) {
             assertThat(cy.heardOf(voice, sinceNs)).hasSizeGreaterThan(980);
         }
+    }
+
+    /** The times of decoding would not show that, since a player decodes ahead when it shortens its delay. */
+    private void assertHearsEveryFrame(Guest guest, Guest voice, long sinceNs) {
+        long untilNs = show.now() - 120 * MS;
+        assertThat(guest.heardOf(voice, sinceNs))
+                .filteredOn(each -> each.capturedNs() < sinceNs + (untilNs - sinceNs) / (20 * MS) * (20 * MS))
+                .hasSize((int) ((untilNs - sinceNs) / (20 * MS)));
+        assertThat(guest.buffer.stats().concealedNs()).isZero();
     }
 
     /** Three voices are talking. */
