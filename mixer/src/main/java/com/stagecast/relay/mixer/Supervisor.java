@@ -29,7 +29,7 @@ public final class Supervisor implements Mixers.Host {
     /** A start takes about a second of CPU, so a lone stage that keeps failing gets one only this often. */
     private static final int RETRY_EVERY_LOOKS = 20;
 
-    /** Nobody waits for a spare, and on a host without libopus none will ever start. */
+    /** For a spare that never answered. Nobody waits for it, and on a host without libopus none will ever start. */
     private static final int RETRY_SPARE_EVERY_LOOKS = 240;
 
     private final Supplier<Worker> starter;
@@ -117,7 +117,9 @@ public final class Supervisor implements Mixers.Host {
             }
         }
         keepOneSpare();
-        workers.set(groups.stream().filter(group -> !group.hasFailed).count());
+        workers.set(groups.stream()
+                .filter(group -> !group.hasFailed && group.answers > 0)
+                .count());
     }
 
     public void close() {
@@ -138,6 +140,7 @@ public final class Supervisor implements Mixers.Host {
             (isAlive ? stalls : deaths).increment();
             group.worker.kill();
             group.hasFailed = true;
+            group.retryAtLook = group.ids.isEmpty() && group.answers > 0 ? 0 : group.retryAtLook;
         }
     }
 

@@ -127,6 +127,17 @@ class SupervisorTest {
     }
 
     @Test
+    void aSpareThatDiesIsReplacedAtOnce() {
+        supervisor.mix(jobs(1));
+        run(2);
+
+        started.getLast().kill();
+        run(1);
+
+        assertThat(alive()).hasSize(2);
+    }
+
+    @Test
     void aWorkerThatCannotStartIsTriedAgainButNotAtOnce() {
         startsWell = false;
         supervisor.mix(jobs(1));

@@ -42,6 +42,9 @@ class MixerProcessesTest implements ListenerEvents {
     private static final String ROOM = "panel";
     private static final int SILENCE_BYTES = 16;
 
+    /** Each lane's mixer has one, and a spare. */
+    private static final int PROCESSES = 4;
+
     private final List<RunningNode> nodes = new ArrayList<>();
     private final List<Frame> heard = new CopyOnWriteArrayList<>();
     private final List<byte[]> speech = TrialStage.speech(50);
@@ -72,7 +75,6 @@ class MixerProcessesTest implements ListenerEvents {
                 Listener _ = Listener.join(dir.relayUrl(), token(dir, "fan", ROOM, Access.LISTENER), this)) {
             speak = () -> speaker.send(speech.get(heard.size() % speech.size()), 20_000);
             awaitSound();
-            await(() -> sumOf("mixer_processes") >= 4 && processes().size() >= 4);
 
             harmAll("-SEGV", "mixer_failures_total:died");
             harmAll("-STOP", "mixer_failures_total:stalled");
@@ -86,14 +88,14 @@ class MixerProcessesTest implements ListenerEvents {
     }
 
     private void harmAll(String signal, String counter) throws IOException, InterruptedException {
+        await(() -> sumOf("mixer_processes") >= PROCESSES);
         List<ProcessHandle> victims = processes();
         for (ProcessHandle victim : victims) {
             new ProcessBuilder("sh", "-c", "kill " + signal + " " + victim.pid())
                     .start()
                     .waitFor();
         }
-        await(() -> sumOf(counter) >= 2
-                && victims.stream().filter(each -> !each.isAlive()).count() >= 2);
+        await(() -> sumOf(counter) >= PROCESSES && victims.stream().noneMatch(ProcessHandle::isAlive));
         awaitSound();
     }
 
