@@ -48,3 +48,9 @@ Replies that had shared a command left together. Three long pages are 66 datagra
 
 A model-run test on real processes found that asking only a room's own cells gave a wrong answer. If the room was first assigned to another cell during the look-up, and the old cell answered late, a listener who had moved was in neither reply, and the answer said `complete: true`.
 Now the cells that were left out are looked at again when the replies are in, and one that has come to matter counts as silent. `LookUpsTest.andIfTheRoomIsGivenACell…` failed before. This still relies on the answering member having applied the assignment by then, and misses a cell that is itself added during the look-up.
+
+## A slow cell let the backlog loose on the others
+
+The flood's test failed in 3 of 20 seeds, with joins of 440 to 520 ms. A second into a flood, all the reads in the line are overdue at once. If one cell had been behind for twice as long as any other, they stopped waiting for it,
+and all began together, whatever the other cells' windows were: some 4,000 questions, and then their repeats. Each now gets a second wait in the line, for room in those cells. Refusing them at once failed two tests of a lone slow cell, whose readers must all be answered.
+All 20 seeds then seat their 300 in 40 to 60 ms. With one cell made six times as slow, joins in the other took 1,880 ms before, and now take under 270.

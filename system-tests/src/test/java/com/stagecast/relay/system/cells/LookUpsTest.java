@@ -118,6 +118,21 @@ class LookUpsTest {
                 .hasSizeGreaterThan(8 * 300);
     }
 
+    @Test
+    @Slow
+    void thoseThatStopWaitingForASlowCellDoNotSwampAnother() {
+        show.cluster
+                .nodes(Role.DIRECTORY)
+                .forEach(member ->
+                        member.process().setDatagramCostNs(member.node().cell().equals(ONE) ? MS / 2 : 3 * MS));
+        long aloneNs = timeToSeat(300);
+
+        lookUp(5000, 3);
+        show.runFor(3 * SECOND / 2);
+
+        assertThat(timeToSeat(300)).isLessThan(3 * aloneNs);
+    }
+
     private long timeToSeat(int count) {
         long beganNs = world.nowNs();
         List<Show.Fan> fans = show.join(count, ONE);

@@ -94,11 +94,13 @@ public final class Reads {
     private void awaitTurn(String room, Runnable begin, Consumer<RefusedException> refuse) {
         String why =
                 "the cells are asked more about listeners than they can answer; repeat the call, with fewer readers at once";
+        Runnable overloaded = () -> refuse.accept(new RefusedException(Problem.OVERLOADED, why));
         turns.add(env.random().nextLong(), room, begin, () -> {
             if (survey.leaveLoneLaggardBehind()) {
-                begin.run();
+                // A whole backlog may be overdue at once, so each read still waits for room in the other cells.
+                turns.add(env.random().nextLong(), room, begin, overloaded);
             } else {
-                refuse.accept(new RefusedException(Problem.OVERLOADED, why));
+                overloaded.run();
             }
         });
     }
