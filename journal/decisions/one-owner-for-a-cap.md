@@ -51,7 +51,7 @@ Only the chosen one was built. The others were argued.
 ## Results
 
 - 14 tests of known issues now pass. The product lost 1,725 lines and gained 1,451, so it is less simple than was hoped: moves with no gap, and tickets, took much of what the shares gave back.
-- `drill fuzz --caps` passed seeds 100 to 499, which had 4,000 faults, once the three bugs above were mended.
+- `drill fuzz --caps` passed seeds 100 to 499, which had 4,000 faults, once the three bugs above were mended. It then passed seeds 1,000 to 1,499 too.
 - On nine real nodes, on two busy cores, 16 listeners on the SDK of 0.5.0 wanted a room for 8. No frame was played by more than 8, and the same 8 kept their seats. A drain of their cell cost no gap. When the next cell was killed they heard again after 4.4 to 5.1 s. That was one run.
 - In the simulation 3,300 who all preferred one of three cells filled a room for 3,000 in a second. All 3,000 kept their seats through a drain, which took 4 s, and through the death of a cell, which took 6 s.
 - A million has only been planned, in `QuotaPlanTest`. No capped room was run at that size.

@@ -157,7 +157,8 @@ public final class RandomCaps {
         for (Fan fan : List.copyOf(fans)) {
             if (fan.isAway || !fan.hears() || !dice.chance(0.25)) {
                 continue;
-            } else if (dice.chance(0.6)) {
+            }
+            if (dice.chance(0.6)) {
                 fan.isAway = true;
                 fan.phone.pause();
                 after(dice.between(1, 16), () -> {
