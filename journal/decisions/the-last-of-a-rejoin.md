@@ -44,3 +44,10 @@ Whoever is sent on goes to the front of the next queue, so the detour is all tha
 - **The voice hosts' CPU.** In the steady run they were 90% busy for the first 1.2 s, at about 520 µs a join. [Cheaper signatures](cheaper-signatures.md) take 40 off that.
 - **Bursts of loss.** Of 60,000 phones, one loses about nine datagrams in a row during its handshake. The last of the steady run repeated its hello eight times in vain.
 - **The drill's own trunks,** on machines with stolen time. On seven of twenty voice hosts they held datagrams for up to 400 to 1,100 ms during the rush, and a join is three round trips.
+
+## After these changes, on machines with stolen time
+
+One full cell ran once more, on 6e0d99601, with up to five of a voice host's eight cores stolen. **The rejoin took longer:** half heard after 1.6 s, 99% after 4.2, and the last after 7.3. The machines differed from the run before, so that is no measure of the changes.
+The directory's thread peaked at 0.6 of a core. But four of the twenty voice hosts took next to no joins, and had two to seven cores idle, one of them with little stolen; we take it that their [weights](slow-machines.md) were low.
+The other sixteen were 80 to 99% busy. They rationed joins for 32 s between them, and listeners were refused 21,591 times. The last had each been sent on or refused three times or more.
+So the next step is to let a rush use the servers that have been emptied.
