@@ -42,6 +42,15 @@ And the verdict that they skip is what keeps a cell within its seats and a room 
 They also have a race, which `tools/model/assignments.pml` finds: a `Forget` that is under way erases an assignment that has just been acknowledged. With a `Forget` that names its generation the model found no fault in 370,000 states.
 The design that was kept has no such race, since a claim holds its assignment. The model checks that through a change of leader, and finds five other planted faults.
 
+## Under faults
+
+A simulated cell of 1,000 rejoined three times, and each time its directory's leader lost power, paused or crashed about 0.1 s later. None of 24 seeds failed, and the longest rejoin took 1.5 s. Nor did 40 schedules of `drill fuzz --harsh`.
+
+## What stands in the way of 1 s
+
+The benchmark's first rejoin takes 1.13 to 1.22 s, and later ones 0.84 to 1.27. The leader's thread is full throughout. Its members are on loopback and so have no warm-up, which we take to be why the first is slower.
+Some of that time is take-ups that filled spare room. The rest could fall only with fewer bytes: a take-up, a release and two notices each carry the whole name, where a number that the leader had given out would do.
+
 ## Wrong guesses
 
 - We expected the table to be most of the cost, and the leader's CPU to halve. It fell by a fifth on the quiet machine. What is left is flat: the table 34%, of which 10 waits for memory, system calls 21%, the cipher and parsing 13%, applying the log 4%.
