@@ -41,10 +41,18 @@ That is harsher than a hypervisor in one way: it stops a thread at any instructi
 
 So the rig is steadier, and **no cheaper**. The larger collections cost a little in a rejoin.
 Helping alone, in one run each on a busy machine, took the worst gap from 412 to 239 ms and left the worst lag at 212, against 219. That led us to the collector.
-The spares had one run on a busy machine. While threads were stopped, the worst delay of trunks to the voice host was 4 ms in the median second, against 42 without them. Their capacity in a stampede was not measured.
+The spares had one run on a busy machine. While threads were stopped, the worst delay of trunks to the voice host was 4 ms in the median second, against 40 without them. Their capacity in a stampede was not measured.
 
 ## What stands in the way
 
 - A thread of clients is in its turn for a quarter of the time, and a stall there still stops its 1,700 listeners.
 - A listener costs 9 to 10 µs a datagram. Its ciphers are a sixth, sleeping a twelfth, and most of the rest is waiting for memory, [as before](trunks.md#what-a-listener-still-costs). Sharing one decryption among listeners would make the clients less real.
 - Loopback's receiving takes 0.35 cores of a voice host inside the servers' threads, and reading it back takes 0.2. A packet ring on a dummy device would avoid both, by our estimate. It needs root and routes on every host, and was not built.
+
+## On real machines
+
+In the next run of one cell, trunks reached the voice hosts at most 74 to 287 ms late in the rejoin, where the worst hosts had seen 500 to 1,100. The rejoin was no quicker: 7.3 s, with the servers' own threads short of cores.
+The rig took 12.3 cores of the voice hosts, since the spares wake too.
+
+**That run was still void.** Two listeners' hosts lost over four of their eight cores for many seconds. One had 2.7 cores of work for its clients and under one core idle, and fell 813 ms behind. Its listeners then sent up to ten times their usual datagrams.
+Helping cannot mend a lack of cores. Such machines need fewer listeners each, or a cheaper listener.

@@ -60,3 +60,10 @@ On the way the test's own seed failed twice, with drafts that sent more: one kep
 
 The kernel's sending is two thirds of the server, and all else is in small parts.
 Shards also wait for a core for 0.35 s in each second, and hubs for 0.2, on a machine that has six of its eight cores idle. We take it that a guest's scheduler wakes a thread on its waker's core, since a halted virtual core looks preempted. It costs a frame under 1 ms.
+
+## On real machines
+
+One cell ran once with these changes, on hosts that lost a fifth of their time. Its voice servers took 34.0 cores with no fault, which is 204 for six cells, and p99 over the run was 166 ms. **Both aims are missed there.** Hosts that lost so much took 275 cores before both rounds of savings.
+
+In that run a script kept each shard to two cores of its own, on every other host. Among fully loaded hosts that lost under 1.2 cores, shards then waited 0.51 to 0.52 s for each second that they ran (three hosts), against 0.56 to 0.80 (six). Their CPU was alike.
+We worked out which hosts were which from their addresses, and did not compare their listeners' gaps. So it is a lead, and is not built in. Threads that a shard starts would inherit its cores, which a design must prevent.
