@@ -54,6 +54,7 @@ final class Cohort extends Wave implements Tempo {
     private Runnable onSent = () -> {};
     private Consumer<Writer> toOtherServer = _ -> {};
     private boolean hasJustTold;
+    private int heldBack;
     private Timeline timeline;
 
     /** One packet behind the timeline while the transmitter has packets, since a stalled one may never send them. */
@@ -315,13 +316,22 @@ final class Cohort extends Wave implements Tempo {
         Dispatch dispatch = new Dispatch(transmitter.port(), scratch, packets, voice.pace());
         setAway();
         awaitsTransmitter = true;
-        Runnable handOver = () -> transmitter.courier().carry(() -> dispatch.sendTo(all), () -> onDispatched(dispatch));
-        if (hasJustTold) {
-            hasJustTold = false;
-            transmitter.courier().inNextTurn(handOver); // The message leaves at the end of this one.
-        } else {
-            handOver.run();
+        boolean followsMessage = hasJustTold; // which leaves at the end of this turn
+        hasJustTold = false;
+        handOver(() -> dispatch.sendTo(all), () -> onDispatched(dispatch), followsMessage);
+    }
+
+    /** The transmitter must get packets in the order of their indexes, so none passes one that waits for the next turn. */
+    private void handOver(Runnable sending, Runnable done, boolean inNextTurn) {
+        if (!inNextTurn && heldBack == 0) {
+            transmitter.courier().carry(sending, done);
+            return;
         }
+        heldBack++;
+        transmitter.courier().inNextTurn(() -> {
+            heldBack--;
+            transmitter.courier().carry(sending, done);
+        });
     }
 
     private void onDispatched(Dispatch dispatch) {
@@ -347,7 +357,7 @@ final class Cohort extends Wave implements Tempo {
             leftNs.set(transmitter.port().nowNs());
             all.forEach(each -> each.pad(transmitter.port(), scratch, index, timestamp));
         };
-        transmitter.courier().carry(pad, done);
+        handOver(pad, done, false);
         return leftNs::get;
     }
 
