@@ -29,11 +29,16 @@ Each row is one run on a crowded machine, most of them under a profiler. Threads
 | Cold, with the compiler's rules | 30.8 | 111 | 8.4 | 5.6 | 5.9 | 1.8 | 5.5 |
 | Warm after 2,860 browsers, without the rules | 20.6 | 109 | 5.8 | 2.4 | 3.4 | 1.1 | 5.2 |
 | Warm after 1,100, with the rules; only a queue raises the bundle | 19.6 | 82 | 7.5 | 1.1 | 3.4 | 1.2 | 4.4 |
+| All three changes | 23.4 | 57 | 7.9 | 1.3 | 4.5 | 0.8 | 4.6 |
+| The same, on a busier machine | 31.3 | 59 | 12.0 | 1.5 | 6.1 | 1.3 | 6.2 |
 | All three changes, with over 100 threads waiting for the machine's 32 cores | 54.7 | 85 | 24.9 | 1.7 | 7.4 | 2.1 | 7.5 |
 
-The last row shows the price of the third change. On a core that is half as fast, audio at three frames takes most of it before the last players are in.
+**So 20 s is not held.** Old and new were not run alternately on a quiet machine: the one try gave no figures. The last row shows the price of the third change. On a core that is half as fast, audio at three frames takes most of it before the last players are in.
 
 With all three, 1,000 players came to a warm server that had 4,000 apps (`--beside 4000`). They took 5.3 s, and the apps' p99 went from 53 ms to 56, where it used to go to 111 or more.
+
+**WebSocket listeners still feel it.** When 1,000 of 2,500 stopped reading on a cold server, and so called again (`--stall 1000`), p99 went from 59 ms to 184. Their audio shares a thread with the new connections, on a core that is three quarters full.
+The rules for Netty shortened a cold rush of 2,000 from 13.3 s to 8.6. A delivered frame then cost 6.4 µs against 6.2, and p99 was 74 ms against 54. That is one pair of runs, and needs repeating.
 
 ## What stands in the way of 10 s
 

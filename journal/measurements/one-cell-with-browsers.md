@@ -1,0 +1,46 @@
+# One full cell with a fifth of its listeners in browsers
+
+**It failed.** The cell collapsed at about 170,000 listeners, before any fault, and never recovered.
+
+## The rehearsal
+
+`hosts-rehearsal-with-browsers.toml` on nine machines of 2 cores failed too, with no violation. The rejoin took 7.5 s, and WebSocket listeners got 99.85% of their frames.
+Its voice servers had a core each, which was full, and they were cold: the warm-up gives way to other processes, and had made 200 of its 48,000 joins during the show.
+
+## The cell
+
+`one-cell-with-browsers.toml` ran once on 6e0d99601, on 44 machines of 8 cores. [The run](failed/one-cell-with-browsers.json.gz) had 160,000 apps, 36,000 browsers on WebRTC and 4,000 on WebSocket.
+The voice hosts lost 26% of their time to the hypervisor while the room filled, and 16% later. `final-one-cell.toml`, just before it in the same series, was void.
+
+| Of the voice hosts' 160 cores, with no fault | Apps only | With browsers |
+|---|---|---|
+| Voice servers | 34 | 76 |
+| Of that, computing for sockets, TLS and handshakes | | 20 |
+| Of that, collectors | 0.5 | 5.9 |
+| Stolen | 33 | 25 |
+| Idle | 68 | 20 |
+
+| | Apps | WebSocket | WebRTC |
+|---|---|---|---|
+| Delivered | 96.8% | 87.3% | 81.6% |
+| Latency at p99, ms | 305 | 341 | 561 |
+| Worst gap, s | 24 | 40 | 49 |
+
+After the rejoin 67,000 had a seat 9 s later, and 64,000 never heard. The simulated clients fell up to 1.5 s behind, which would have voided a run that passed.
+
+## Why
+
+The counters show a loop, though not which step began it. Servers were taken for absent 58,000 times, cohorts were taken over 45,000 times, and standbys adopted players 80,000 times.
+A WebRTC connection has only the two servers of its answer, so a browser that is adopted, or loses its standby, connects again. So does one whose server does not answer in time. There were 193,000 DTLS handshakes, where the show needed 72,000 at most.
+Each costs 2.4 ms or more, on machines that were already short of time, and that brings more absences. An app in the same place makes one cheap request.
+
+Nothing holds these moves back. The client spreads them over 3 s whatever the cell's load, and a server asks for them whatever its own. The next step is to make a move wait while audio still plays and the cell is busy, and to reproduce this first in the simulation, with a cost for handshakes.
+
+## Violations
+
+The judge counted 53,261 late frames and 122 fenced ones. For WebRTC it goes by when a packet reached the listener's host, and trunks took up to 673 ms, so the network can explain both. **That is not shown:** the record does not say which kind of client had them, or when those packets left.
+
+## A bug
+
+Servers logged `SRTP index … is not above …`. A cohort's packet that begins a take waits for the next turn, and the padding of a takeover, which has a higher index, could pass it. SRTP then refused to seal the packet, so no nonce was used twice, but the rest of the cohort lost it too.
+Padding now waits behind such a packet. That cause was found by reading the code, and no test reproduces it.
