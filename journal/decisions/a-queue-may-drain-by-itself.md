@@ -54,6 +54,10 @@ A link that is really full pays a little. A third of 300 listeners share it.
 
 Phones whose way gets 100 ms longer, with jitter and loss, played 82 to 86%, and the worst 21%. Now they play 96%, and the worst 89 to 94%. With a released app's doubling it is 90 to 95%, and 42 to 51%.
 
+Phones that lose 30% in bursts played 99.5 to 99.9%, before and after, when they were a third of each server's listeners. On a seed that seemed to put most of them on one server they played 78%: once half are losing, repairs count as filling a shared link. That is not fixed.
+
+On the last build and seeds 101 and 102, a link that stays at 70% behind a queue of 1 s played 61 and 66%. A dip to 10% was over 1.25 times for 1.0 to 1.2 s behind that queue, and for 2.6 s behind one of 200 ms. A link at 70% with a queue of 20 ms stays over it, as before.
+
 ## What was tried
 
 - **Waiting until frames expire,** at 300 ms, gave a link at 70% gaps of 720 ms and only 61 to 65%. At 200 ms, host 17 still lost frames on two seeds of three.

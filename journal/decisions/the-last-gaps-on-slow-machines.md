@@ -35,6 +35,23 @@ The longest gap of a settled listener, in ms. Seeds 4 to 6 were not tuned to.
 
 Released apps gain nothing from this.
 
+`slow-machines.toml`, as the settled gap, the most concealed and the standbys' share. The limits are 250, 350 and 3%, so **four seeds of six still miss one**. Seeds 201 and 202 are new.
+
+| Seed | 1 | 13 | 103 | 104 | 201 | 202 |
+|---|---|---|---|---|---|---|
+| Before | 210, 255, 2.7% | 393, 650, 4.3% | 310, 343, 3.9% | 281, 398, 6.3% | | |
+| After | 236, 270, 2.7% | **269**, 335, **3.9%** | 232, 249, **3.9%** | **315**, 302, **6.1%** | 183, 145, 0.8% | 188, **437**, 0.7% |
+
+Both gaps over 250 ms came as the busiest server died. Such a server says that it is nearly full, so its listeners probably did not ask.
+
+## On real machines
+
+A second full cell had this rule, and 21 to 25% of the voice hosts' time stolen. With no fault, half of the listeners' hosts had a longest gap of 221 ms or less. But **gaps of 360 to 425 ms remained** at six moments, each on one slow voice host.
+In most of them that host's incoming datagrams rose, from about 12,000 a second to between 50,000 and 113,000, and its shards' time rose with them, by up to 90%. By the counters, repairs and joins explain under half of what came beyond the routine pings. We take the rest for news of queues.
+
+Every listener reports each change of 25 ms, so a host that stalls is sent several pings by each of its listeners. A server whose lateness is over 40 ms now asks only its sample, and those who have shown a queue.
+In the simulation, a stall of 90 ms then draws 308 datagrams from 300 listeners, where it drew 794. This has not run on real machines. It does not help in a machine's first bad seconds, and a full link behind a slow server is found later.
+
 ## What failed
 
 - **Mending each case by itself** took five changes: overtaking is no loss, a cap on the wait, no busy flag while standbys have time, a mark in every request for cover, and holes asked of the standby. Together they gave 246 to 335 ms, and ten times the covers.
@@ -54,4 +71,5 @@ Stopping it on any link that seems full doubled the moves behind a link that onl
   Since the SDK now helps itself, the roll call could wait longer. That would lengthen the gaps of released apps, and was not tried.
 - **After the rejoin of that full cell, a few listeners had gaps of 1.2 to 1.5 s.** All were on the five hosts that had been nearly empty, because they were slow or had restarted. The other servers' seats were still held by the old sessions, so these five got 120,000 to 140,000 datagrams a second, against 55,000.
   The rig's one thread for incoming trunks was saturated there, and held datagrams for 500 to 1,100 ms. A clock that is read through such a way makes every frame look too old. In the simulation such listeners move within 220 ms, unless nearly all of their servers are like that.
+- **Nobody asks if the server is nearly full.** Emptying the slow servers fills the others, so in a harsh cell that is the usual case. Asking later there, at about 250 ms, is the next thing to try.
 - **Browsers are not moved off a slow server.**

@@ -268,6 +268,7 @@ public final class VoiceServer implements Machine {
                 absences.readDelayNs(),
                 link,
                 1 + Math.min(1, (double) roster.peers().inheritance() / Math.max(1, seated)),
+                lateness.isHigh(),
                 grayness.isAlone() && roster.standbys().haveTime() && !isQueueShared,
                 !expectsRelief() || isQueueShared,
                 packets.leastFrames(seated + Math.min(seated, roster.peers().inheritance())));

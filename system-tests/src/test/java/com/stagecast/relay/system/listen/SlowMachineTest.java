@@ -158,6 +158,23 @@ class SlowMachineTest {
         assertThat(show.mostMissed()).isZero();
     }
 
+    @Test
+    void fewListenersReportTheStallsOfASlowMachine() {
+        show = new Show(Scale.of(1, 1, 400), 1);
+        show.fixBundle(3);
+        show.seat(300, 20);
+        slow = show.serverOf(show.phones.getFirst());
+        stall(slow, 12);
+        show.run(30_000);
+
+        show.phones.forEach(Phone::startCounting);
+        long heldUntilNs = show.world.nowNs() + 90 * MS;
+        show.accessNs = (_, to) -> show.byAddress.containsKey(to) ? Math.max(0, heldUntilNs - show.world.nowNs()) : 0;
+        show.run(600);
+
+        assertThat(show.phones.stream().mapToLong(phone -> phone.sent).sum()).isLessThan(400);
+    }
+
     private void seat(int seatsPerServer) {
         show = new Show(Scale.of(1, 4, seatsPerServer), 1);
         show.seat(LISTENERS, 20);

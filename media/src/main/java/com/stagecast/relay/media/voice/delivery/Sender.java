@@ -32,6 +32,7 @@ public final class Sender {
     public Strain step(double cpu, int seated, int joining, Outlook outlook, long nowNs) {
         pace.share.onOwed(seated / pace.framesPerDatagram());
         pace.onWait(outlook.readDelayNs() - Schedule.GRACE_NS);
+        pace.setSlowMachine(outlook.isSlowMachine());
         pace.setHasHelp(outlook.hasHelp());
         pace.setMayShed(outlook.mayShed());
         pace.setLeastFrames(outlook.leastFrames());

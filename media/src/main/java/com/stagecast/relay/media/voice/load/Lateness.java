@@ -22,6 +22,11 @@ public final class Lateness {
         return sorted[SLOTS - BAD_SLOTS];
     }
 
+    /** Whether its audio is often late. */
+    public boolean isHigh() {
+        return Pace.isLate(ns());
+    }
+
     /** The longest delay that it has had more than once. */
     public long worstNs() {
         return sorted[SLOTS - 1 - SLOTS_OF_A_PAUSE];

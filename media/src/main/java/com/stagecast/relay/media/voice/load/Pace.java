@@ -74,6 +74,7 @@ public final class Pace {
     private long allOverrunNs = Long.MIN_VALUE / 2;
     private long saturatedNs = Long.MIN_VALUE / 2;
     private OwnLink link = OwnLink.CALM;
+    private boolean isSlowMachine;
     private boolean hasHelp;
     private boolean mayShed = true;
     private long nowNs;
@@ -194,6 +195,15 @@ public final class Pace {
     /** See {@link Outlook#hasHelp}. */
     public void setHasHelp(boolean has) {
         hasHelp = has;
+    }
+
+    /** See {@link Outlook#isSlowMachine}. */
+    public void setSlowMachine(boolean isSlow) {
+        isSlowMachine = isSlow;
+    }
+
+    public boolean isSlowMachine() {
+        return isSlowMachine;
     }
 
     public boolean hasHelp() {

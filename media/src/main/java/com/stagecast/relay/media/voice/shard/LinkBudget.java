@@ -128,7 +128,9 @@ final class LinkBudget {
 
     /** Whether the listener is to report each change of its strain at once. */
     boolean wantsNews(long nowNs) {
-        boolean isSpared = followsSample() || isInRejoiningCrowd(nowNs);
+        // Everybody would report each stall of a slow machine, just when it has no time.
+        boolean wouldReportStalls = server.pace().isSlowMachine() && !link.isSlow() && !link.showsQueue();
+        boolean isSpared = followsSample() || isInRejoiningCrowd(nowNs) || wouldReportStalls;
         return isSeated && (isSampled || (!isSpared && link.wantsNews(nowNs)));
     }
 
