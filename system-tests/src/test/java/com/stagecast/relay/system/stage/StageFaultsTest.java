@@ -108,12 +108,23 @@ class StageFaultsTest {
         other.run(2000);
         other.cluster.ok(new Write.GrantFloor(Booth.ROOM, "guest", Write.ANY_GRANT, 3000));
         other.run(200);
+        // With the registry away once the hand-off has its time, the brokers alone keep the two apart.
+        List<SimNode> members = other.cluster.nodes(Role.REGISTRY);
+        other.cluster
+                .world()
+                .after(
+                        200 * MS,
+                        () -> members.forEach(each -> other.cluster.fleet().pause(each.node())));
+        other.cluster
+                .world()
+                .after(
+                        1200 * MS,
+                        () -> members.forEach(each -> other.cluster.fleet().resume(each.node())));
         other.stage("bo");
         long answeredNs = other.now();
         other.run(1000);
 
-        assertThat(other.heard.pieces)
-                .noneMatch(piece -> piece.has(300) && piece.has(700) && piece.playedNs() < answeredNs - 100 * MS);
+        assertThat(other.heard.pieces).noneMatch(piece -> piece.has(300) && piece.has(700));
         assertThat(other.heard.since(answeredNs))
                 .noneMatch(piece -> piece.has(300))
                 .anyMatch(piece -> piece.has(700));
