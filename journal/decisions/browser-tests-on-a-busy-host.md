@@ -53,3 +53,9 @@ We then recorded 72 stretches of 2.4 s from a stock player and both transports: 
 
 The wait is still 20 s, and the other speech must still score under 0.8. `speech.test.ts` spoils the speech in nine ways that must be refused. A third of one voice's stretches are not judged, which costs one more poll.
 The old measure also refused sound whose pace was uneven. No test meant to check that with it: gaps and skips have their own tests.
+
+## The fake microphone
+
+With the new measure, the 22 largest test files ran on four cores of which 15% were taken in bursts of 10 to 25 ms. One test failed, and then failed in 11 runs of 11: a speaker that may use only WebRTC went off the air after half a minute.
+Chromium's fake microphone leaves out the time for which its thread is held up, so its RTP clock ran slow, and the relay [took that for a queue](../bugs/speakers/tiny-breaks-pass-for-a-queue.md). That bug is known, and has its own test.
+This speaker's microphone now repeats a block for each that was left out, and the test passed in three runs of three under the same bursts. The smaller files were not run under them.

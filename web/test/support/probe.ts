@@ -9,6 +9,7 @@ import {
   type SpeakerOptions,
 } from "../../src/index.js";
 import { PITCH_METER, skippedMs } from "./siren.js";
+import { steady } from "./steady-microphone.js";
 import { amplitudeOf, TONE_WINDOW } from "./tones.js";
 
 const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProcessor {
@@ -144,7 +145,9 @@ export class Probe {
 
   async speak(options: SpeakerOptions): Promise<void> {
     const raw = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
-    this.speaker = new Speaker(await navigator.mediaDevices.getUserMedia({ audio: raw }), options);
+    const microphone = await navigator.mediaDevices.getUserMedia({ audio: raw });
+    // A WebSocket dates each frame, but RTP only counts samples.
+    this.speaker = new Speaker(options.transport === "webrtc" ? steady(microphone) : microphone, options);
   }
 
   /** Speaks a tone that is silent until {@link setTone}, through a stream that stands for a microphone. */
