@@ -69,7 +69,7 @@ test("a diagnosis names a stage's mutes, and does not look for a voice's seat", 
   await diagnosis(await consoleFor(t, room), room, "ana", /all its voices are muted.*On the stage/s);
 });
 
-test("a fifth voice is too many", async () => {
+test("a thirteenth voice is too many", async () => {
   await assert.rejects(cluster.run("stage", await studio.room(), ..."abcdefghijklm"), /13 voices are too many/);
 });
 

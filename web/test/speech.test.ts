@@ -53,6 +53,9 @@ const REFUSED: Record<string, (own: Sound, other: Sound) => Sound> = {
   "both at once": (own, other) => (at) => own(at) + other(at),
   "speech that is played backwards": (own) => (at) => own(LENGTH - at),
   "speech at twice the pitch": (own) => (at) => own(2 * at),
+  "speech that has each frame twice": (own) => (at) => own(FRAME * Math.floor(at / (2 * FRAME)) + (at % FRAME)),
+  "speech that skips every other frame": (own) => (at) => own(at + FRAME * Math.floor(at / FRAME)),
+  "speech that skips one frame in three": (own) => (at) => own(at + FRAME * Math.floor(at / (2 * FRAME))),
   "speech that is stuck in a loop": (own) => (at) => own(at % (5 * FRAME)),
   "speech that lacks two frames in three": (own) => (at) => (at % (3 * FRAME) < FRAME ? own(at) : 0),
 };

@@ -24,6 +24,10 @@ const PAUSE = 0.04;
 /** A recording with more pauses than this is not judged, since silence is like the pauses of any speech. */
 const MOST_PAUSES = 0.4;
 
+/** Over a whole recording. On a machine that loses 28% of its time a player keeps 0.9 to 1.3, and a fake microphone may slow down. */
+const SLOWEST_PACE = 0.6;
+const FASTEST_PACE = 1.4;
+
 export type Spectrogram = Float32Array[];
 
 /** Takes sound at 48 kHz. Each spectrum is centred, and all are scaled to a mean power of 1. */
@@ -45,25 +49,45 @@ export function spectrogram(sound: Float32Array): Spectrogram {
   return spectra.map((spectrum) => spectrum.map((level) => level / scale));
 }
 
+/** A way to lay a recording along an original: how far apart they then are, and how many of its spectra it has passed. */
+interface Alignment {
+  distance: number;
+  steps: number;
+}
+
+const NO_ALIGNMENT: Alignment = { distance: Infinity, steps: 0 };
+
 /**
  * How like a recording is to the best stretch of an original that is played in a loop, up to 1. The two are aligned by
  * dynamic time warping, at between half and three times the pace, because a player on a busy machine stretches and
- * shortens what it plays.
+ * shortens what it plays. It is 0 if the pace of the whole is wrong.
  */
 export function likeness(heard: Spectrogram, original: Spectrogram): number {
   if (heard.filter((spectrum) => dot(spectrum, spectrum) < PAUSE).length > MOST_PAUSES * heard.length) return 0;
   const powers = original.map((spectrum) => dot(spectrum, spectrum));
-  // The least distance of any alignment that ends at each spectrum of the original, having just moved or stayed there.
-  let moved = powers.map(() => 0);
+  // The best alignment that ends at each spectrum of the original, having just moved or stayed there.
+  let moved = powers.map((): Alignment => ({ distance: 0, steps: 0 }));
   let stayed = moved;
   for (const spectrum of heard) {
     const power = dot(spectrum, spectrum);
     const distances = original.map((own, i) => power + (powers[i] ?? 0) - 2 * dot(spectrum, own));
-    const best = moved.map((distance, i) => Math.min(distance, stayed[i] ?? 0));
-    stayed = distances.map((distance, i) => distance + (moved[i] ?? 0));
-    moved = distances.map((distance, i) => distance + Math.min(...[1, 2, 3].map((step) => best.at(i - step) ?? 0)));
+    const best = moved.map((alignment, i) => closer(alignment, stayed[i] ?? NO_ALIGNMENT));
+    stayed = distances.map((distance, i) => extend(moved[i], distance, 0));
+    moved = distances.map((distance, i) =>
+      [1, 2, 3].map((steps) => extend(best.at(i - steps), distance, steps)).reduce(closer),
+    );
   }
-  return 1 - Math.min(...moved, ...stayed) / (2 * heard.length);
+  const { distance, steps } = [...moved, ...stayed].reduce(closer);
+  const pace = steps / heard.length;
+  return pace < SLOWEST_PACE || pace > FASTEST_PACE ? 0 : 1 - distance / (2 * heard.length);
+}
+
+function extend(alignment: Alignment | undefined, distance: number, steps: number): Alignment {
+  return alignment ? { distance: alignment.distance + distance, steps: alignment.steps + steps } : NO_ALIGNMENT;
+}
+
+function closer(one: Alignment, other: Alignment): Alignment {
+  return other.distance < one.distance ? other : one;
 }
 
 function dot(xs: Float32Array, ys: Float32Array): number {
