@@ -53,6 +53,7 @@ We then recorded 72 stretches of 2.4 s from a stock player and both transports: 
 
 The wait is still 20 s, and the other speech must still score under 0.8. `speech.test.ts` spoils the speech in nine ways that must be refused. A third of one voice's stretches are not judged, which costs one more poll.
 The old measure also refused sound whose pace was uneven. No test meant to check that with it: gaps and skips have their own tests.
+[A review](second-review-of-changed-tests-for-0.6.0.md#recognising-speech) found that half and twice the pace were accepted too, so the pace of the whole is now bounded, and twelve ways are refused.
 
 ## The fake microphone
 

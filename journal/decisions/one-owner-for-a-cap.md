@@ -42,7 +42,7 @@ Only the chosen one was built. The others were argued.
 
 ## What failed
 
-- **Giving a cell that is being left a quota again.** I had argued that its own count made that safe. Seed 56 of `drill fuzz --caps` left it nine listeners and a quota of three. A cell now gets seats only after the fence, and not while it lists any of the room's listeners. Demanding its word that it has none kept a drain from a cell with one cut-off server.
+- **Giving a cell that is being left a quota again.** We had argued that its own count made that safe. Seed 56 of `drill fuzz --caps` left it nine listeners and a quota of three. A cell now gets seats only after the fence, and not while it lists any of the room's listeners. Demanding its word that it has none kept a drain from a cell with one cut-off server.
 - **Putting out a surplus was not enough.** In the same seed those listeners came straight back, since their assignments stood. An assignment now proves no seat while the quota is full of others.
 - **Three more ways past the cap,** each for a few frames, in the next 35 seeds. A standby outlived the seat of a server that had died, so such seats are now held for a whole lease (123). A cell that got the room back still had old assignments, which let former listeners in beside the movers (127). A bridge that woke up gave its voice servers the same moment to catch up that brokers give bridges (134).
 - **A new leader freed nothing until the first join,** since it learnt of caps only from reports. It now looks through its rooms.

@@ -544,6 +544,31 @@ class CapThroughFaultsTest {
         assertThat(seated(join(1, ONE, 10))).as("the newcomer").hasSize(1);
     }
 
+    @Test
+    @KnownIssue("the newcomer")
+    void alsoIfOnlyAnotherCellsDirectoryReturns() {
+        create(10);
+        kill(registry);
+        kill(show.nodes(Role.DIRECTORY, TWO));
+        kill(show.nodes(Role.DIRECTORY, ONE));
+        show.nodes(Role.DIRECTORY, TWO).forEach(cluster.fleet()::start);
+
+        assertThat(seated(join(1, TWO, 10))).as("the newcomer").hasSize(1);
+    }
+
+    @Test
+    void aRoomWhoseDirectoryDiesWithTheRegistrysLeaderTakesNewcomersAgainInAnotherCell() {
+        create(30);
+        List<Fan> fans = new ArrayList<>(join(4, ONE, 4));
+        Node leader = cluster.node(cluster.ok(new Read.GetCluster()).leader()).node();
+        kill(show.nodes(Role.DIRECTORY, ONE));
+        kill(List.of(leader));
+        fans.addAll(show.join(8, LOUNGE, TWO));
+        show.runFor(30 * SECOND);
+
+        assertThat(seated(fans)).isEqualTo(fans);
+    }
+
     private void create(int maxListeners) {
         show.createCappedIn(ONE, LOUNGE, maxListeners);
         show.runFor(SECOND);
