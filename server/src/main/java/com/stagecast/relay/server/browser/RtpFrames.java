@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.browser;
 
+import java.util.function.ObjIntConsumer;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.sdp.SdpException;
@@ -15,13 +16,13 @@ final class RtpFrames implements WhepPlayer.Packets {
     private static final long MOVED_AFTER_NS = 2 * Timing.SECOND;
 
     private final Env env;
-    private final Consumer<byte[]> frames;
+    private final ObjIntConsumer<byte[]> frames;
     private final Consumer<Address> onTakenOver;
     private @Nullable Address server;
     private @Nullable Integer timestamp;
     private long serverPlayedNs;
 
-    private RtpFrames(Env env, Consumer<byte[]> frames, Consumer<Address> onTakenOver) {
+    private RtpFrames(Env env, ObjIntConsumer<byte[]>  frames, Consumer<Address> onTakenOver) {
         this.env = env;
         this.frames = frames;
         this.onTakenOver = onTakenOver;
@@ -33,7 +34,7 @@ final class RtpFrames implements WhepPlayer.Packets {
             WebListener.Setting setting,
             long id,
             String answer,
-            Consumer<byte[]> frames,
+            ObjIntConsumer<byte[]>  frames,
             Consumer<Address> onTakenOver) {
         RtpFrames buffer = new RtpFrames(env, frames, onTakenOver);
         WhepPlayer.Packets eachFrame = WhepPlayer.inFrames(buffer);
@@ -63,7 +64,7 @@ final class RtpFrames implements WhepPlayer.Packets {
         // Both servers may send a frame.
         if (accepted && (timestamp == null || header.timestamp() - timestamp > 0)) {
             timestamp = header.timestamp();
-            frames.accept(payload);
+            frames.accept(payload, header.timestamp());
         }
     }
 }

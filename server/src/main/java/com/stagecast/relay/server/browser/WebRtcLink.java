@@ -68,7 +68,7 @@ final class WebRtcLink implements Machine, SocketLine.Events {
         void onReceipt(String receipt);
 
         /** Its packet reached this host {@code heldNs} ago. */
-        void onFrame(WebRtcLink link, byte[] payload, long heldNs);
+        void onFrame(WebRtcLink link, byte[] payload, int timestamp, long heldNs);
 
         void onTakenOver(WebRtcLink link, Address standby);
 
@@ -177,11 +177,11 @@ final class WebRtcLink implements Machine, SocketLine.Events {
         }
     }
 
-    private void onFrame(byte[] payload) {
+    private void onFrame(byte[] payload, int timestamp) {
         comeUpIfReady();
         audioNs = env.nowNs();
         orderAtNs = audioNs + ORDER_BEACONS_AFTER_NS;
-        events.onFrame(this, payload, port.heldNs().getAsLong());
+        events.onFrame(this, payload, timestamp, port.heldNs().getAsLong());
     }
 
     private void comeUpIfReady() {

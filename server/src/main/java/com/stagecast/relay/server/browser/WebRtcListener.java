@@ -39,7 +39,6 @@ public final class WebRtcListener extends WebListener implements WebRtcLink.Even
     private String credential;
     private boolean wantsSuccessor = true;
     private boolean wasSentOn;
-    private boolean isCatchingUp;
     private long upNs;
     private long standbyWaitNs = FIRST_STANDBY_WAIT_NS;
     private long standbyDueNs = NEVER;
@@ -127,13 +126,10 @@ public final class WebRtcListener extends WebListener implements WebRtcLink.Even
     }
 
     @Override
-    public void onFrame(WebRtcLink link, byte[] payload, long heldNs) {
-        Changeover.Arrival frame = new Changeover.Arrival(payload, env.nowNs() - heldNs);
+    public void onFrame(WebRtcLink link, byte[] payload, int timestamp, long heldNs) {
+        Changeover.Arrival frame = new Changeover.Arrival(payload, timestamp, env.nowNs() - heldNs);
         if (link == (former == null ? current : former)) {
-            isCatchingUp = isCatchingUp && changeover.wasPlayed(frame);
-            if (!isCatchingUp) {
-                play(frame);
-            }
+            play(frame);
         } else if (link == current) {
             changeover.onUnheard(frame);
         }
@@ -194,13 +190,14 @@ public final class WebRtcListener extends WebListener implements WebRtcLink.Even
         if (former != null) {
             former.close(true);
             former = null;
-            isCatchingUp = true;
-            changeover.takeRest().forEach(this::play);
+            changeover.finish().forEach(this::play);
         }
     }
 
     private void play(Changeover.Arrival frame) {
-        changeover.onPlayed(frame);
+        if (!changeover.onHeard(frame)) {
+            return;
+        }
         playedNs = env.nowNs();
         arrivedNs = frame.atNs();
         playRtp(frame.payload());

@@ -95,7 +95,7 @@ public final class WhepListener extends WebListener {
         } else {
             session = response.url().resolve(response.headers().get("Location"));
             heardNs = env.nowNs();
-            player = RtpFrames.play(env, setting, id, response.body(), this::playRtp, this::onSeatedAt);
+            player = RtpFrames.play(env, setting, id, response.body(), (payload, _) -> playRtp(payload), this::onSeatedAt);
             onSeatedAt(player.candidates().getFirst());
         }
     }
