@@ -18,7 +18,7 @@ No browser of any kind ran in the simulation, so `drill fuzz` had never reached 
 Each connection has a port of its own, as in a browser, since the new server may be the old one's standby. Its datagrams travel in trunks. Its socket does not: that carries about four packets a second, and fifteen in a pause.
 The link's delay is added to the three round trips of TCP, TLS and the upgrade.
 
-The client changes over between two jitter buffers by the statuses' `rtpOffset`. The model finds the place by the frames' bytes, so it tests that the servers leave no hole, and not that arithmetic. It never turns to WebSocket.
+The client changes over between two jitter buffers by the statuses' `rtpOffset`. The model relates the two clocks by a frame that both connections have brought, so it tests that the servers leave no hole, and not that arithmetic. It never turns to WebSocket.
 
 A thread of sockets opens one connection a millisecond. Each costs it about as much, so 350 at once would put it further behind than a run allows. That wait counts against the relay.
 

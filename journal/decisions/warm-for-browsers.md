@@ -38,7 +38,7 @@ Each row is one run on a crowded machine, most of them under a profiler. Threads
 With all three, 1,000 players came to a warm server that had 4,000 apps (`--beside 4000`). They took 5.3 s, and the apps' p99 went from 53 ms to 56, where it used to go to 111 or more.
 
 **WebSocket listeners still feel it.** When 1,000 of 2,500 stopped reading on a cold server, and so called again (`--stall 1000`), p99 went from 59 ms to 184. Their audio shares a thread with the new connections, on a core that is three quarters full.
-The rules for Netty shortened a cold rush of 2,000 from 13.3 s to 8.6. A delivered frame then cost 6.4 µs against 6.2, and p99 was 74 ms against 54. That is one pair of runs, and needs repeating.
+The rules for Netty shortened a cold rush of 2,000 from 13.3 and 18.6 s to 8.6 and 14.4. **They may cost steady play:** a delivered frame then took 6.4 and 7.2 µs against 6.2 and 6.4, and p99 was 74 and 57 ms against 54 and 55.
 
 ## What stands in the way of 10 s
 

@@ -10,7 +10,7 @@ Its voice servers had a core each, which was full, and they were cold: the warm-
 ## The cell
 
 `one-cell-with-browsers.toml` ran once on 6e0d99601, on 44 machines of 8 cores. [The run](failed/one-cell-with-browsers.json.gz) had 160,000 apps, 36,000 browsers on WebRTC and 4,000 on WebSocket.
-The voice hosts lost 26% of their time to the hypervisor while the room filled, and 16% later. `final-one-cell.toml`, just before it in the same series, was void.
+The voice hosts lost 26% of their time to the hypervisor while the room filled, and 16% later. `final-one-cell.toml`, just before it in the same series, was void, with 31,000 absences and a gap of 4.6 s.
 
 | Of the voice hosts' 160 cores, with no fault | Apps only | With browsers |
 |---|---|---|
@@ -34,11 +34,19 @@ The counters show a loop, though not which step began it. Servers were taken for
 A WebRTC connection has only the two servers of its answer, so a browser that is adopted, or loses its standby, connects again. So does one whose server does not answer in time. There were 193,000 DTLS handshakes, where the show needed 72,000 at most.
 Each costs 2.4 ms or more, on machines that were already short of time, and that brings more absences. An app in the same place makes one cheap request.
 
-Nothing holds these moves back. The client spreads them over 3 s whatever the cell's load, and a server asks for them whatever its own. The next step is to make a move wait while audio still plays and the cell is busy, and to reproduce this first in the simulation, with a cost for handshakes.
+Nothing holds these moves back. The client spreads them over 3 s whatever the cell's load, and a server asks for them whatever its own. The next step is to make a move wait while audio still plays and the cell is busy, which was not built.
+The simulated cell below shows the loop too: its 400 browsers shook hands 1,500 and 2,000 times in 45 s.
 
 ## Violations
 
-The judge counted 53,261 late frames and 122 fenced ones. For WebRTC it goes by when a packet reached the listener's host, and trunks took up to 673 ms, so the network can explain both. **That is not shown:** the record does not say which kind of client had them, or when those packets left.
+The witnesses of the first three kinds were all WebRTC listeners. [A small simulated cell](one-cell-with-browsers-overloaded.toml), overloaded and with 36 faults, gave the first two kinds again.
+
+| Count | Whose | Evidence |
+|---|---|---|
+| 20,635 out of order | The drill's model, now fixed | In a move it found its place by bytes alone, so it played frames that the former server had shed after later ones. The client goes by position. With that the simulation has none, where a costlier variant had 12 |
+| 5,674 twice | Some the model's, and **some the client's** | Two simulated runs still had 11 and 1. In both that were traced, the former connection fell silent or was lost before the new one had come level, and the new server was 100 to 230 ms behind. The client then changes over at once, and plays up to three frames again. That was read in its code, and not tried in Chromium. It cannot compare positions until a status brings `rtpOffset`, so the cure is to send that with the first packet |
+| 53,261 late, 122 fenced | Probably the network's. **Not shown** | For WebRTC the judge goes by when a packet reached the listener's host. The witnesses were 0 to 41 ms over, and trunks took up to 673 ms. The overloaded simulation, which has no trunks, has none |
+| 370 joins unanswered for 10 s | Not traced | |
 
 ## A bug
 

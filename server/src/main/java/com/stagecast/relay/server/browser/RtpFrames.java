@@ -1,6 +1,5 @@
 package com.stagecast.relay.server.browser;
 
-import java.util.function.ObjIntConsumer;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.sdp.SdpException;
@@ -8,6 +7,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes on each frame of one WebRTC connection once, as a jitter buffer does, and notices when its standby has taken it over. */
@@ -22,7 +22,7 @@ final class RtpFrames implements WhepPlayer.Packets {
     private @Nullable Integer timestamp;
     private long serverPlayedNs;
 
-    private RtpFrames(Env env, ObjIntConsumer<byte[]>  frames, Consumer<Address> onTakenOver) {
+    private RtpFrames(Env env, ObjIntConsumer<byte[]> frames, Consumer<Address> onTakenOver) {
         this.env = env;
         this.frames = frames;
         this.onTakenOver = onTakenOver;
@@ -34,7 +34,7 @@ final class RtpFrames implements WhepPlayer.Packets {
             WebListener.Setting setting,
             long id,
             String answer,
-            ObjIntConsumer<byte[]>  frames,
+            ObjIntConsumer<byte[]> frames,
             Consumer<Address> onTakenOver) {
         RtpFrames buffer = new RtpFrames(env, frames, onTakenOver);
         WhepPlayer.Packets eachFrame = WhepPlayer.inFrames(buffer);

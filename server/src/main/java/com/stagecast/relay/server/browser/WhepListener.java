@@ -95,7 +95,8 @@ public final class WhepListener extends WebListener {
         } else {
             session = response.url().resolve(response.headers().get("Location"));
             heardNs = env.nowNs();
-            player = RtpFrames.play(env, setting, id, response.body(), (payload, _) -> playRtp(payload), this::onSeatedAt);
+            player = RtpFrames.play(
+                    env, setting, id, response.body(), (payload, _) -> playRtp(payload), this::onSeatedAt);
             onSeatedAt(player.candidates().getFirst());
         }
     }
