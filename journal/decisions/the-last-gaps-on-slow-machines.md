@@ -52,6 +52,9 @@ In most of them that host's incoming datagrams rose, from about 12,000 a second 
 Every listener reports each change of 25 ms, so a host that stalls is sent several pings by each of its listeners. A server whose lateness is over 40 ms now asks only its sample, and those who have shown a queue.
 In the simulation, a stall of 90 ms then draws 308 datagrams from 300 listeners, where it drew 794. This has not run on real machines. It does not help in a machine's first bad seconds, and a full link behind a slow server is found later.
 
+**In that cell's rejoin, four hosts with no weight took next to no joins,** with 3 to 7 cores idle, while the other sixteen were saturated and refused 21,591. So weights now count for less as the cell's mean wait for a join rises, and for nothing from 200 ms.
+A slow server's own queue still lowers its offer. With one of four servers at no weight, a simulated rush of 1,200 took 6.9 s where it took 8.5, and that server took 346 joins where it took 89. This has not run on real machines either.
+
 ## What failed
 
 - **Mending each case by itself** took five changes: overtaking is no loss, a cap on the wait, no busy flag while standbys have time, a mark in every request for cover, and holes asked of the standby. Together they gave 246 to 335 ms, and ten times the covers.
@@ -71,5 +74,7 @@ Stopping it on any link that seems full doubled the moves behind a link that onl
   Since the SDK now helps itself, the roll call could wait longer. That would lengthen the gaps of released apps, and was not tried.
 - **After the rejoin of that full cell, a few listeners had gaps of 1.2 to 1.5 s.** All were on the five hosts that had been nearly empty, because they were slow or had restarted. The other servers' seats were still held by the old sessions, so these five got 120,000 to 140,000 datagrams a second, against 55,000.
   The rig's one thread for incoming trunks was saturated there, and held datagrams for 500 to 1,100 ms. A clock that is read through such a way makes every frame look too old. In the simulation such listeners move within 220 ms, unless nearly all of their servers are like that.
-- **Nobody asks if the server is nearly full.** Emptying the slow servers fills the others, so in a harsh cell that is the usual case. Asking later there, at about 250 ms, is the next thing to try.
+- **Nobody asks if the server is nearly full.** Emptying the slow servers fills the others, so in a harsh cell that is the usual case. Asking there after 230 ms still cost servers that were a third over their capacity 4% of the frames. After 290 ms it cost nothing, but cannot meet 250 ms, so it was left out.
+- **A listeners' host that falls 500 ms behind stays there for 5 s.** Two did, with over 4 of 8 cores stolen and under one idle, and their gaps of 4 s are the length of that lag. Their listeners' requests rose fivefold, and cover raised what they were sent from 200,000 datagrams a second to 330,000.
+  The SDK cannot tell its own device's lag from its server's until the standby's audio is late too. It could go by how late its own timers fire, and ask nobody meanwhile. That was not built.
 - **Browsers are not moved off a slow server.**

@@ -537,8 +537,12 @@ public final class Peers {
                 .max()
                 .orElse(0);
 
-        forTickets = Placement.byWeight(serving);
-        forJoins = Placement.byWeight(committing);
+        long joinWaitNs = (long) reports.values().stream()
+                .mapToLong(report -> report.load().queue().waitNs())
+                .average()
+                .orElse(0);
+        forTickets = Placement.byWeight(serving, joinWaitNs);
+        forJoins = Placement.byWeight(committing, joinWaitNs);
         cellsWelcome = QueueState.welcomeAt(evenWait(forJoins).waitNs());
         env.counters().get("cell_servers_live").set(serving.size());
     }

@@ -2,6 +2,7 @@ package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.door.Route;
+import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +23,9 @@ public final class Placement {
 
     static final Placement NONE = new Placement(List.of());
 
+    /** Once joins wait this long, a slow server is offered like any other. */
+    private static final long RUSH_WAIT_NS = 200 * Timing.MS;
+
     private static final long INDEX_MASK = 0xffff;
 
     private final int live;
@@ -32,15 +36,22 @@ public final class Placement {
             this(node, freeSeats, Weight.FULL);
         }
 
-        Server weighted() {
-            return new Server(node, (int) Math.ceilDiv((long) freeSeats * weight, Weight.FULL), weight);
+        Server weighted(int leastWeight) {
+            long seats = (long) freeSeats * Math.max(weight, leastWeight);
+            return new Server(node, (int) Math.ceilDiv(seats, Weight.FULL), weight);
         }
     }
 
-    /** Each server's free seats count by its {@link Weight}. A slow seat is better than none, so the last ones count in full. */
-    static Placement byWeight(List<Server> servers) {
-        Placement weighted =
-                new Placement(servers.stream().map(Server::weighted).toList());
+    /**
+     * Each server's free seats count by its {@link Weight}. A slow seat is better than none, so the last ones count in full. It is also
+     * better than a queue, so weights count for less as joins wait longer.
+     *
+     * @param joinWaitNs how long joins wait at the cell's servers, on average
+     */
+    static Placement byWeight(List<Server> servers, long joinWaitNs) {
+        int leastWeight = (int) (Weight.FULL * Math.min(joinWaitNs, RUSH_WAIT_NS) / RUSH_WAIT_NS);
+        Placement weighted = new Placement(
+                servers.stream().map(server -> server.weighted(leastWeight)).toList());
         return weighted.withSeats.isEmpty() ? new Placement(servers) : weighted;
     }
 

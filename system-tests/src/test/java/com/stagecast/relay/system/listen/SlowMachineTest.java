@@ -11,6 +11,7 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.Stall;
 import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
@@ -173,6 +174,24 @@ class SlowMachineTest {
         show.run(600);
 
         assertThat(show.phones.stream().mapToLong(phone -> phone.sent).sum()).isLessThan(400);
+    }
+
+    @Test
+    void aServerThatWasSlowTakesItsShareOfARush() {
+        seat(500);
+        stall(slow, 12);
+        show.run(20_000);
+        assertThat(slow.counter("weight_percent")).isZero();
+        servers.forEach(server -> server.process().setWorkNs(6 * MS));
+
+        long before = slow.counter("joins_total");
+        for (int n = 0; n < 500; n++) {
+            show.phone(show.token("late" + n), ListenerOptions.DEFAULT, 20);
+            show.run(3);
+        }
+        show.run(3000);
+
+        assertThat(slow.counter("joins_total") - before).isGreaterThan(80);
     }
 
     private void seat(int seatsPerServer) {
