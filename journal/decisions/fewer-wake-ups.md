@@ -63,7 +63,7 @@ Shards also wait for a core for 0.35 s in each second, and hubs for 0.2, on a ma
 
 ## On real machines
 
-One cell ran once with these changes, on hosts that lost a fifth of their time. Its voice servers took 34.0 cores with no fault, which is 204 for six cells, and p99 over the run was 166 ms. **Both aims are missed there.** Hosts that lost so much took 275 cores before both rounds of savings.
+One cell ran once without these changes and once with them, on hosts that lost a fifth of their time, and with other changes between. Its voice servers took 35.7 and then 34.0 cores with no fault, which is 204 for six cells. Latency at p99 over the run was 137 and then 166 ms. **Both aims are missed there.** Hosts that lost so much took 275 cores before both rounds of savings.
 
 In that run a script kept each shard to two cores of its own, on every other host. Among fully loaded hosts that lost under 1.2 cores, shards then waited 0.51 to 0.52 s for each second that they ran (three hosts), against 0.56 to 0.80 (six). Their CPU was alike.
 We worked out which hosts were which from their addresses, and did not compare their listeners' gaps. So it is a lead, and is not built in. Threads that a shard starts would inherit its cores, which a design must prevent.

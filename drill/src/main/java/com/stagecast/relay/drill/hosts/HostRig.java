@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class HostRig extends RealRig implements Share {
     private static final long LOOK_EVERY_NS = 250 * Timing.MS;
 
+    /** A host that loses most of its cores has none to spare for wake-ups. The added wait counts against the relay. */
+    private static final long CROWD_LOOKS_EVERY_NS = 3 * Timing.MS;
+
     private final Plan plan;
     private final Host self;
     private final ProcessFleet fleet;
@@ -89,6 +92,9 @@ final class HostRig extends RealRig implements Share {
             String name = "clients-" + (i + 1);
             Wire line = access != null && i < self.listenerThreads() ? access.line(i) : null;
             swarms.add(line == null ? Swarm.onPorts(name, ip) : new Swarm(name, line));
+            if (line != null || (access != null && !self.takes(Duty.SPEAKERS))) {
+                swarms.getLast().lookEvery(CROWD_LOOKS_EVERY_NS);
+            }
             int ghosts = line == null ? SwarmShard.GHOSTS_ON_PORTS : Integer.MAX_VALUE;
             add(new SwarmShard(swarms.getLast(), this, ghosts, this::steer));
         }

@@ -62,6 +62,7 @@ public final class Swarm extends Loop {
     private @Nullable HomeCore home;
     private long drainedNs = nowNs();
     private long timersRanNs = drainedNs;
+    private volatile long restNs;
 
     /** All that had arrived by this time has been read; 0 if this turn could not read it all. */
     private long emptyNs;
@@ -98,6 +99,11 @@ public final class Swarm extends Loop {
                     return core;
                 })
                 .join();
+    }
+
+    /** For any thread: has it look less often than every millisecond. That saves wake-ups, and makes its clients up to so much later. */
+    public void lookEvery(long ns) {
+        restNs = ns - Timing.MS;
     }
 
     /** A new client, with a fresh address and no machine yet. */
@@ -191,7 +197,7 @@ public final class Swarm extends Loop {
             return endNs;
         }
         drainedNs = startNs;
-        return chores.isEmpty() ? timers.nextDueNs() : endNs;
+        return chores.isEmpty() ? timers.nextDueNs() + restNs : endNs;
     }
 
     /** Or each read of a WebSocket would cost two switches of thread. */
