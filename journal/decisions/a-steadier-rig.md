@@ -56,3 +56,15 @@ The rig took 12.3 cores of the voice hosts, since the spares wake too.
 
 **That run was still void.** Two listeners' hosts lost over four of their eight cores for many seconds. One had 2.7 cores of work for its clients and under one core idle, and fell 813 ms behind. Its listeners then sent up to ten times their usual datagrams.
 Helping cannot mend a lack of cores. Such machines need fewer listeners each, or a cheaper listener.
+
+## Looking less often
+
+After that run, a crowd's threads look for work every 3 ms instead of every millisecond. Three runs each, alternately, as above. The machine's own host was busy in the first two pairs.
+
+| | Every millisecond | Every 3 ms |
+|---|---|---|
+| The clients' threads, thousandths of a core | 1,990, 1,968, 1,570 | 1,695, 1,721, 1,317 |
+| Latency at p99 in the median second, ms | 67, 65, 63 | 65, 67, 63 |
+| Worst gap on a clean link, ms | 96, 80, 79 | 88, 83, 84 |
+
+That is a seventh less, and twice what the profile gave to sleeping, so we take it that a longer turn also finds more in the cache. Speakers on the `speakers` host still look every millisecond.
