@@ -196,6 +196,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A server that is cut from its directory lets old tickets past a cap](joins/cut-off-server-takes-old-tickets.md)
 - [A listener whose seat was given away hears a moment of a full room](joins/returning-ticket-hears-a-moment.md)
 - [A server that was split off with its listeners doubled a capped room](joins/split-server-doubles-a-cap.md)
+- [A cell that came back got none of a capped room's seats](joins/returning-cell-gets-no-quota.md)
 
 ## Keys and tokens
 

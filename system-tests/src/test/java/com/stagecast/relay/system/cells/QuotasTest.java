@@ -5,6 +5,7 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fuzz.RandomCaps;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
@@ -59,6 +60,31 @@ class QuotasTest {
             assertThat(waiting).noneMatch(Fan::hears);
         }
         assertThat(holders).allMatch(fan -> fan.seat().cell().equals("cell-2"));
+    }
+
+    /** Its directory's first counts still have the listeners who have moved. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aCellThatWakesUpNodeByNodeGetsTheSeatsThatFittedNowhere(long seed) {
+        Show show = new Show(Scale.of(2, 3, 2), seed);
+        show.cluster.ok(new Write.CreateRoom(LOUNGE).withLimits(0, 10));
+        show.startCasterIn(LOUNGE);
+        List<Fan> crowd = show.join(12, LOUNGE, "");
+        show.runFor(8 * SECOND);
+        List<Node> cell = show.nodes("cell-1");
+        cell.forEach(node -> show.cluster.node(node.name()).process().pause());
+        show.runFor(12 * SECOND);
+        assertThat(crowd).filteredOn(Fan::hears).hasSize(6);
+
+        cell.stream()
+                .filter(node -> node.has(Role.BRIDGE)
+                        || node.equals(show.nodes(Role.VOICE, "cell-1").getFirst()))
+                .forEach(node -> show.cluster.node(node.name()).process().resume());
+        show.runFor(6 * SECOND);
+        cell.forEach(node -> show.cluster.node(node.name()).process().resume());
+        show.runFor(15 * SECOND);
+
+        assertThat(crowd).filteredOn(Fan::hears).hasSize(10);
     }
 
     @Test

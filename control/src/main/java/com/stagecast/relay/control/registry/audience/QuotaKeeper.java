@@ -124,12 +124,12 @@ public final class QuotaKeeper {
     /** Says whether there is more to do. A room leaves a cell that may be taking no joins only if it has no other. */
     private boolean tend(Room room, long nowNs, Consumer<Command> propose) {
         Quotas old = room.quotas();
-        var targets = cells.targets(
+        var open = cells.targets(
                 room.name(),
                 room.cells(),
                 regionOf(room.slotA()),
                 cell -> old.seatsIn(cell) > 0 && (old.cells().size() > 1 || !turnout.isSilent(cell)));
-        targets = targets.stream()
+        var targets = open.stream()
                 .filter(each -> old.seatsIn(each.cell()) > 0 || mayGetSeats(room, each.cell()))
                 .toList();
         Quotas next = QuotaPlan.next(
@@ -149,7 +149,8 @@ public final class QuotaKeeper {
         if (!next.equals(old)) {
             propose.accept(new Command.SetQuotas(room.name(), next));
         }
-        return !next.equals(old) || old.phase() != Phase.STEADY;
+        // Nothing announces that a cell which was passed over has lost its last listener.
+        return !next.equals(old) || old.phase() != Phase.STEADY || targets.size() < open.size();
     }
 
     /** A cell that had the room before may still have its listeners, who would be counted against no quota. */
