@@ -47,6 +47,9 @@ A deposed broker's mixer used to stop at once, though its lane carries on until 
 | The waiting mixer's | before | **514** | 498 | 405 | 265 | 245 |
 | | after | 471 | 454 | 405 | 264 | 245 |
 
+That change cost a planned drain 60 ms, where the limit is 50: the deposed mixer stayed live until its lane was cut, and so could not say where it had left off. A live mixer now hands over as soon as its broker is deposed, and connects again as the one that waits.
+The second row of the table was not measured again, and may be nearer to the first.
+
 ## The encoder's settings
 
 With a microphone's settings, a steady voice vanished for one frame as another set in. One step more of complexity cured that, and made another test clip. So we counted both faults in 6,000 frames of random chords that start and stop, with libopus 1.3.1:

@@ -11,17 +11,19 @@ import java.util.List;
  *
  * @param id the room's
  * @param isMain whether that is a main room, which it may become later
+ * @param isDeposed whether the broker has lost its slot, and carries on only until the barrier
  * @param doors they tell the mixer the time, which a far broker needs in order to date its frames closely
  */
-public record Job(long id, String room, boolean isMain, String node, Lane lane, Address broker, List<Address> doors) {
-    Job withMain(boolean main) {
-        return new Job(id, room, main, node, lane, broker, doors);
+public record Job(long id, String room, boolean isMain, boolean isDeposed, String node, Lane lane, Address broker, List<Address> doors) {
+    Job with(boolean main, boolean deposed) {
+        return new Job(id, room, main, deposed, node, lane, broker, doors);
     }
 
     public Writer write(Writer out) {
         return out.varint(id)
                 .text(room)
                 .bool(isMain)
+.bool(isDeposed)
                 .text(node)
                 .choice(lane)
                 .address(broker)
@@ -32,7 +34,8 @@ public record Job(long id, String room, boolean isMain, String node, Lane lane, 
         return new Job(
                 in.varint(),
                 in.text(),
-                in.bool(),
+in.bool(),
+in.bool(),
                 in.text(),
                 in.choice(Lane.values()),
                 in.address(),

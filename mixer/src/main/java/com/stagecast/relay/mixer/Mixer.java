@@ -55,6 +55,7 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
     private int leadInLeft;
     private long handedGrant;
     private long handedUntilNs;
+    private boolean isDeposed;
 
     public Mixer(Env env, Job job, Trust trust, Supplier<String> tokens) {
         this.env = env;
@@ -72,6 +73,15 @@ public final class Mixer implements Machine, SpeakerEvents, StageEvents {
             speaker().handOver(mix.leftOff());
         }
         speaker().close();
+    }
+
+    /** Once its broker is deposed, a live mixer hands over while it still can, and connects again as the one that waits. */
+    public void setDeposed(boolean deposed) {
+        if (deposed && !isDeposed && speaker().grant() != 0) {
+            close();
+            speaker = null;
+        }
+        isDeposed = deposed;
     }
 
     @Override

@@ -120,7 +120,7 @@ public final class Mixers {
             now = new Mixed(newJob(room), slotOf(room), MixKind.of(room), nowNs);
         } else if (room != null && isOurs && before != null && (isNeeded || nowNs - before.neededNs < LINGER_NS)) {
             now = new Mixed(
-                    before.job.withMain(room.isMain()),
+                    before.job.with(room.isMain(), isDeposed(room)),
                     slotOf(room),
                     MixKind.of(room),
                     isNeeded ? nowNs : before.neededNs);
@@ -161,6 +161,11 @@ public final class Mixers {
                         .contains(context.self().name());
     }
 
+    private boolean isDeposed(Room room) {
+        Slot slot = catalog.slot(slotOf(room));
+        return slot == null || !slot.broker().equals(context.self().name());
+    }
+
     private int slotOf(Room room) {
         return room.slot(context.self().lane());
     }
@@ -170,7 +175,7 @@ public final class Mixers {
         return new Job(
                 room.id(),
                 room.name(),
-                room.isMain(),
+                room.isMain(), isDeposed(room),
                 self.name(),
                 self.lane(),
                 self.addressOf(Role.BROKER),

@@ -89,11 +89,17 @@ public final class Supervisor implements Mixers.Host {
     public void mix(List<Job> wanted) {
         List<Job> added =
                 wanted.stream().filter(job -> !jobs.containsKey(job.id())).toList();
+        List<Long> changed = wanted.stream()
+                .filter(job -> !job.equals(jobs.getOrDefault(job.id(), job)))
+                .map(Job::id)
+                .toList();
         jobs.clear();
         wanted.forEach(job -> jobs.put(job.id(), job));
         for (Group group : groups) {
             if (group.ids.retainAll(jobs.keySet())) {
                 group.changedAtLook = looks;
+                group.tell();
+            } else if (changed.stream().anyMatch(group.ids::contains)) {
                 group.tell();
             }
         }

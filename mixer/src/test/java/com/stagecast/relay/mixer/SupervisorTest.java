@@ -101,7 +101,7 @@ class SupervisorTest {
         supervisor.mix(jobs);
         Fake shared = workerOf(5);
 
-        jobs.replaceAll(job -> job.id() == 5 ? job.withMain(true) : job);
+        jobs.replaceAll(job -> job.id() == 5 ? job.with(true, false) : job);
         supervisor.mix(jobs);
         run(1);
         assertThat(workerOf(5)).isSameAs(shared);
@@ -151,7 +151,7 @@ class SupervisorTest {
 
     private static List<Job> jobs(int count) {
         return LongStream.rangeClosed(1, count)
-                .mapToObj(id -> new Job(id, "room-" + id, id == FINAL, "core", Lane.A, Address.ipv4(1, 1), List.of()))
+                .mapToObj(id -> new Job(id, "room-" + id, id == FINAL, false, "core", Lane.A, Address.ipv4(1, 1), List.of()))
                 .toList();
     }
 

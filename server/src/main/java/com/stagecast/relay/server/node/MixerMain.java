@@ -37,7 +37,7 @@ public final class MixerMain {
     private volatile Set<String> removedNodes = Set.of();
     private volatile Map<Long, String> tokens = Map.of();
 
-    private record Running(MachineLoop loop, Runnable stop) {}
+    private record Running(MachineLoop loop, Port port, Mixer mixer) {}
 
     private MixerMain(MixOrder first) {
         site = first.site();
@@ -74,7 +74,8 @@ public final class MixerMain {
                 Running ended = Objects.requireNonNull(running.remove(id));
                 ended.loop
                         .ask(() -> {
-                            ended.stop.run();
+                            ended.mixer.close();
+ended.port.close();
                             return id;
                         })
                         .join();
@@ -85,6 +86,8 @@ public final class MixerMain {
             if (!running.containsKey(item.job().id())) {
                 running.put(item.job().id(), start(item.job()));
             }
+            Running each = Objects.requireNonNull(running.get(item.job().id()));
+            each.port.post(() -> each.mixer.setDeposed(item.job().isDeposed()));
         }
     }
 
@@ -107,10 +110,7 @@ public final class MixerMain {
             Port port = loop.open(site.anyPort());
             Mixer mixer = new Mixer(port, job, trust, () -> Objects.requireNonNull(tokens.get(job.id())));
             port.start(mixer);
-            return new Running(loop, () -> {
-                mixer.close();
-                port.close();
-            });
+            return new Running(loop, port, mixer);
         });
     }
 

@@ -113,7 +113,10 @@ public final class SimMixers implements Mixers.Host {
                     });
                 }
             }
-            jobs.forEach(job -> running.computeIfAbsent(job.id(), _ -> start(job)));
+            for (Job job : jobs) {
+                Running each = running.computeIfAbsent(job.id(), _ -> start(job));
+                each.process.post(() -> each.mixer.setDeposed(job.isDeposed()));
+            }
         }
 
         @Override
