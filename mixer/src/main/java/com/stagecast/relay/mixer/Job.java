@@ -14,7 +14,15 @@ import java.util.List;
  * @param isDeposed whether the broker has lost its slot, and carries on only until the barrier
  * @param doors they tell the mixer the time, which a far broker needs in order to date its frames closely
  */
-public record Job(long id, String room, boolean isMain, boolean isDeposed, String node, Lane lane, Address broker, List<Address> doors) {
+public record Job(
+        long id,
+        String room,
+        boolean isMain,
+        boolean isDeposed,
+        String node,
+        Lane lane,
+        Address broker,
+        List<Address> doors) {
     Job with(boolean main, boolean deposed) {
         return new Job(id, room, main, deposed, node, lane, broker, doors);
     }
@@ -23,7 +31,7 @@ public record Job(long id, String room, boolean isMain, boolean isDeposed, Strin
         return out.varint(id)
                 .text(room)
                 .bool(isMain)
-.bool(isDeposed)
+                .bool(isDeposed)
                 .text(node)
                 .choice(lane)
                 .address(broker)
@@ -34,8 +42,8 @@ public record Job(long id, String room, boolean isMain, boolean isDeposed, Strin
         return new Job(
                 in.varint(),
                 in.text(),
-in.bool(),
-in.bool(),
+                in.bool(),
+                in.bool(),
                 in.text(),
                 in.choice(Lane.values()),
                 in.address(),

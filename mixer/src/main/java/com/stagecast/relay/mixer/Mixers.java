@@ -175,7 +175,8 @@ public final class Mixers {
         return new Job(
                 room.id(),
                 room.name(),
-                room.isMain(), isDeposed(room),
+                room.isMain(),
+                isDeposed(room),
                 self.name(),
                 self.lane(),
                 self.addressOf(Role.BROKER),

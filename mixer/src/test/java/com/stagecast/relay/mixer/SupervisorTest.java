@@ -151,7 +151,8 @@ class SupervisorTest {
 
     private static List<Job> jobs(int count) {
         return LongStream.rangeClosed(1, count)
-                .mapToObj(id -> new Job(id, "room-" + id, id == FINAL, false, "core", Lane.A, Address.ipv4(1, 1), List.of()))
+                .mapToObj(id ->
+                        new Job(id, "room-" + id, id == FINAL, false, "core", Lane.A, Address.ipv4(1, 1), List.of()))
                 .toList();
     }
 

@@ -26,7 +26,8 @@ final class Crashes {
             + "| cannot go on(: |$)|^Terminating due to java.lang.OutOfMemoryError");
 
     /** A joined server ends itself when the operator removes it. */
-    private static final Pattern ASKED_FOR = Pattern.compile("planted|has been removed from the cluster");
+    private static final Pattern ASKED_FOR =
+            Pattern.compile("planted|has been removed from the cluster|no longer lists it, and .* has been revoked");
 
     private static final Pattern STACK_LINE = Pattern.compile("\t|Caused by: ");
     private static final int LINES_SHOWN = 12;

@@ -89,7 +89,7 @@ class FleetTest {
             terminal.run("cluster", "remove-node", name);
             return !server.process().isAlive();
         });
-        assertThat(terminal.logOf(server.process())).contains("has been removed");
+        assertThat(terminal.logOf(server.process())).containsPattern("no longer lists it.*has been (removed|revoked)");
     }
 
     @Test

@@ -75,7 +75,7 @@ public final class MixerMain {
                 ended.loop
                         .ask(() -> {
                             ended.mixer.close();
-ended.port.close();
+                            ended.port.close();
                             return id;
                         })
                         .join();
