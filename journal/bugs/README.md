@@ -197,6 +197,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A listener whose seat was given away hears a moment of a full room](joins/returning-ticket-hears-a-moment.md)
 - [A server that was split off with its listeners doubled a capped room](joins/split-server-doubles-a-cap.md)
 - [A cell that came back got none of a capped room's seats](joins/returning-cell-gets-no-quota.md)
+- [A browser misses the seat that is kept for it (open)](joins/browser-misses-its-reserved-seat.md)
 
 ## Keys and tokens
 
