@@ -583,6 +583,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A file held speech from long after its stop](storage/missed-stop-taken-for-a-step.md)
 - [A recorder that is told the time late misplaces a file's start or stop (open)](storage/recorder-told-the-time-late.md)
 - [The time that a holder was away was counted as missing frames](storage/silence-counted-as-missing.md)
+- [A stage's recording was called whole though no mixer had run](storage/whole-without-a-mix.md)
 - [The upgrade split a registry that was never restored](storage/upgrade-splits-members-that-caught-up.md)
 - [A recorder that woke from a pause kept speech from after the stop](storage/woken-recorder-looks-in-touch.md)
 

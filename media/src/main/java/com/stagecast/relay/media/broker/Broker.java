@@ -173,6 +173,9 @@ public final class Broker implements Machine {
         }
         if (voice != null && mixedUnder != 0) {
             stages.toMixers(room, voice, mixedUnder, frame);
+            if (ledger != null && !voice.muted()) {
+                ledger.onVoice(frame, now);
+            }
             if ((bridges.forms(roomId) & Forms.TRACKS) != 0 || !mixes.isMixed(room)) {
                 publishTrack(room, new TrackLabel(voice, mixedUnder), tenure, frame);
             }
@@ -188,7 +191,7 @@ public final class Broker implements Machine {
         bridges.publish(
                 roomId, frame.via(self.lane(), tenure.epoch).asMix(speaker.equals(Names.STAGE)), !room.isMain());
         if (ledger != null) {
-            ledger.lastFrames.onAdmitted(speaker, frame);
+            ledger.onAired(speaker, frame);
         }
         return true;
     }
@@ -263,13 +266,13 @@ public final class Broker implements Machine {
             return Broker.this.admit(room, speaker, frame, forVoice);
         }
 
-        /** Not while admission depends on the time, as under a notice, nor on a stage that is mixed. A main room's frames go on the link's first session, which is the hub's. */
+        /** Not while admission depends on the time, as under a notice, nor on a stage that is mixed or recorded. A main room's frames go on the link's first session, which is the hub's. */
         @Override
         public void offerFlow(Connection connection, FrameBuffer frame) {
             Room room = Objects.requireNonNull(mesh.catalog().room(connection.microphone.room));
             Slot slot = Objects.requireNonNull(mesh.catalog().slot(room.slot(self.lane())));
             Stage.Voice voice = room.stage().voice(connection.microphone.speaker);
-            boolean isSteady = room.stage().isEmpty() || (voice != null && !mixes.isMixed(room));
+            boolean isSteady = room.stage().isEmpty() || (voice != null && !mixes.isMixed(room) && ledgers.of(room.id()) == null);
             if (holds(slot) && !room.notice().isGiven() && isSteady && !room.isMain()) {
                 flows.open(
                         connection.flow, room, voice, Objects.requireNonNull(tenures.admit(slot, frame, env.nowNs())));

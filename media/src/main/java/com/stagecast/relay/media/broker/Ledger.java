@@ -27,6 +27,9 @@ final class Ledger {
     /** A lease's length of the shortest frames. */
     private static final int MOST_FENCED_FRAMES = 400;
 
+    /** A change of mixer leaves less than this out of the mix. */
+    private static final long MOST_UNMIXED_NS = 500 * Timing.MS;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     final LastFrames lastFrames = new LastFrames();
@@ -40,6 +43,10 @@ final class Ledger {
     private long untilNs;
     private long tookOverAtNs = Long.MIN_VALUE;
     private long aloneSinceNs = NEVER;
+    /** For how long the stage's voices have talked since the last frame of the mix. */
+    private long unmixedNs;
+
+    private long lastVoiceNs;
     /** The last floor that was held. It stays on air under a notice. */
     private Floor onAir = Floor.FREE;
     /** False if the recording began under a notice, until that is over. */
@@ -104,6 +111,20 @@ final class Ledger {
     /** The broker may have dropped some of the holder's frames unseen, or have missed a change of the catalog. */
     void doubtUntil(long ns) {
         sinceNs = Math.max(sinceNs, ns);
+    }
+
+    void onAired(String speaker, FrameBuffer frame) {
+        lastFrames.onAdmitted(speaker, frame);
+        unmixedNs = 0;
+    }
+
+    /** Recorders take only the mix. While there is none, listeners with tracks hear what the file lacks. */
+    void onVoice(FrameBuffer frame, long nowNs) {
+        unmixedNs += Math.min(nowNs - lastVoiceNs, frame.durationUs() * 1000L);
+        lastVoiceNs = nowNs;
+        if (unmixedNs > MOST_UNMIXED_NS) {
+            doubtUntil(nowNs);
+        }
     }
 
     void onFenced(String speaker, FrameBuffer frame) {

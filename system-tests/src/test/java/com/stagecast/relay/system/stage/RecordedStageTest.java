@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
 import com.stagecast.relay.recorder.ogg.OpusReader;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import io.github.jaredmdobson.concentus.OpusDecoder;
 import java.io.ByteArrayInputStream;
@@ -178,6 +179,45 @@ class RecordedStageTest {
         assertThat(RecordingIndex.parse(storage.objects().get(info.file().index())))
                 .matches(index -> index.file().whole());
         assertThat(info.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(50L));
+    }
+
+    @Test
+    void speechThatNoMixerWasThereForMakesTheFileNotWhole() throws Exception {
+        Booth booth = new Booth(1);
+        record(booth);
+        booth.new Caster("ann", 400);
+        booth.stage("ann");
+        booth.run(3000);
+        booth.cluster.nodes(Role.BROKER).forEach(broker -> broker.mixerWorkers().setStalled(true));
+        booth.run(6000);
+
+        assertThat(finishRecording(booth).file().unwatchedMs())
+                .as("the time without proof")
+                .isBetween(2500L, 4500L);
+    }
+
+    @Test
+    @KnownIssue("whole without the late voice")
+    void soDoesAVoiceThatIsTooLateForTheMixButNotForItsTrack() throws Exception {
+        Booth booth = new Booth(1);
+        SimStorage storage = record(booth);
+        booth.new Caster("ann", 400);
+        booth.new Caster("bo", 1000).ageNs = 200 * Timing.MS;
+        booth.stage("ann", "bo");
+        booth.run(5000);
+
+        RecordingInfo info = finishRecording(booth);
+
+        assertThat(info.file().whole()
+                        && longestAbsenceMs(storage.objects().get(info.file().audio()), 1000) > 1000)
+                .as("whole without the late voice")
+                .isFalse();
+    }
+
+    private static RecordingInfo finishRecording(Booth booth) {
+        booth.cluster.ok(new Write.EndRoom(Booth.ROOM));
+        booth.run(5000);
+        return booth.cluster.ok(new Read.ListRecordings("", 0, 1)).recordings().getFirst();
     }
 
     private static SimStorage record(Booth booth) {
