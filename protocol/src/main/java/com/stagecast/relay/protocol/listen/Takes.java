@@ -7,7 +7,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 public enum Takes {
     /** The relay's mix. A hello that does not say means this. */
     ONE_STREAM,
-    /** Each voice as a {@link Track}, except in a main room, where bytes count for most. */
+    /** Each voice as a {@link Track}, except in a main room, where bytes count for most, or a recorded one. */
     TRACKS_UNLESS_MAIN,
     /** Tracks in every room, for one who may be a voice and must not hear itself. */
     TRACKS;

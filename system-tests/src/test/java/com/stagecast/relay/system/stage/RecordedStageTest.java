@@ -7,14 +7,21 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.rig.sim.SimStorage;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
 import com.stagecast.relay.recorder.ogg.OpusReader;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.Voice;
+import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import io.github.jaredmdobson.concentus.OpusDecoder;
@@ -197,10 +204,24 @@ class RecordedStageTest {
     }
 
     @Test
-    @KnownIssue("whole without the late voice")
-    void soDoesAVoiceThatIsTooLateForTheMixButNotForItsTrack() throws Exception {
+    void aListenerHearsNoVoiceThatAWholeFileLacks() throws Exception {
         Booth booth = new Booth(1);
         SimStorage storage = record(booth);
+        booth.run(1000);
+
+        assertFileHasTheLateVoiceIfHeard(booth, storage, new Fan(booth.cluster));
+    }
+
+    @Test
+    @KnownIssue("heard, and not in a whole file")
+    void norDoesOneWhoJoinedBeforeTheRecordingBegan() throws Exception {
+        Booth booth = new Booth(1);
+        Fan fan = new Fan(booth.cluster);
+
+        assertFileHasTheLateVoiceIfHeard(booth, record(booth), fan);
+    }
+
+    private static void assertFileHasTheLateVoiceIfHeard(Booth booth, SimStorage storage, Fan fan) throws Exception {
         booth.new Caster("ann", 400);
         booth.new Caster("bo", 1000).ageNs = 200 * Timing.MS;
         booth.stage("ann", "bo");
@@ -208,10 +229,40 @@ class RecordedStageTest {
 
         RecordingInfo info = finishRecording(booth);
 
-        assertThat(info.file().whole()
+        assertThat(fan.frames).isGreaterThan(200);
+        assertThat(fan.voices.contains("bo")
+                        && info.file().whole()
                         && longestAbsenceMs(storage.objects().get(info.file().audio()), 1000) > 1000)
-                .as("whole without the late voice")
+                .as("heard, and not in a whole file")
                 .isFalse();
+    }
+
+    /** A listener that can mix. */
+    private static final class Fan implements ListenerEvents {
+        final Set<String> voices = new HashSet<>();
+        int frames;
+
+        Fan(SimCluster cluster) {
+            SimProcess phone = cluster.client();
+            String token = cluster.token("player", Booth.ROOM, Claims.Access.LISTENER);
+            phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, this));
+        }
+
+        @Override
+        public boolean wantsVoices() {
+            return true;
+        }
+
+        @Override
+        public void onVoice(Voice voice, Frame frame) {
+            voices.add(voice.participant());
+            frames++;
+        }
+
+        @Override
+        public void onFrame(Frame frame) {
+            frames++;
+        }
     }
 
     private static RecordingInfo finishRecording(Booth booth) {
