@@ -10,6 +10,6 @@
 
 **Left.** The 0.25 s that a change of mixer costs is not counted. A seat keeps the form that it began with, so those who were listening when the recording began still hear a late voice, as the other voices do. The mix's numbers have no hole then, which is proof enough for a recorder. Recording the tracks would end that, and so would a mixer that marks the frames from which it has left a voice out.
 
-**Cost.** A recorded room's listeners wait the mix's 20 to 45 ms, and do not hear a voice that is over 150 ms old.
+**Cost.** A recorded room's listeners wait the mix's 20 to 45 ms, and do not hear a voice that is over 150 ms old. After a start or a stop, a listener's server and a newer standby differ in form. On real processes a failover from tracks to the mix then cost 440 ms, since the client refuses a mix for 400 ms after a track. And a listener on the mix, whose server paused for 250 ms, went on fetching tracks from its standby, 170 ms late and with none lost, until its next failover: each track renews that refusal, and `CatchUp` takes the refused mix for a wait.
 
 **Test.** `RecordedStageTest.speechThatNoMixerWasThereFor…` and `RecordedStageTest.aListenerHearsNoVoice…` fail without the fix. `RecordedStageTest.norDoesOneWhoJoinedBefore…` is expected to fail.
