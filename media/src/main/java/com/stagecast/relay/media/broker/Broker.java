@@ -272,7 +272,8 @@ public final class Broker implements Machine {
             Room room = Objects.requireNonNull(mesh.catalog().room(connection.microphone.room));
             Slot slot = Objects.requireNonNull(mesh.catalog().slot(room.slot(self.lane())));
             Stage.Voice voice = room.stage().voice(connection.microphone.speaker);
-            boolean isSteady = room.stage().isEmpty() || (voice != null && !mixes.isMixed(room) && ledgers.of(room.id()) == null);
+            boolean isSteady =
+                    room.stage().isEmpty() || (voice != null && !mixes.isMixed(room) && ledgers.of(room.id()) == null);
             if (holds(slot) && !room.notice().isGiven() && isSteady && !room.isMain()) {
                 flows.open(
                         connection.flow, room, voice, Objects.requireNonNull(tenures.admit(slot, frame, env.nowNs())));
