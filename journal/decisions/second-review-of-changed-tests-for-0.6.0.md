@@ -1,6 +1,6 @@
 # A second review of the tests that were changed for 0.6.0
 
-This model-run review wrote none of the changes. It read every change to an existing test, scenario, rule of the judge, mutant and promise from b11be79c to 2020d03f, and so goes on from [the first](review-of-changed-tests-for-0.6.0.md).
+This model-run review wrote none of the changes. It read every change to an existing test, scenario, rule of the judge, mutant and promise from b11be79c to ab1c3002, and so goes on from [the first](review-of-changed-tests-for-0.6.0.md).
 It ran the earlier form of a test where it says so. It ran no browser, no real cluster and no mutant. No test that passed has been marked as a known issue, no seed has changed, and no scenario's limit.
 
 *Forced* means looser, because of a redesign whose cost the changelog states. *Eased* means looser with no such need.
@@ -66,5 +66,8 @@ The three classes now put their room in `cell-1`. Left alone, it lands in `cell-
 | `DownlinkTest` and `StrainTest`: a queue is thinned later, and loss no longer doubles it | They follow [the new rule](a-queue-may-drain-by-itself.md), which costs a full link with a short queue gaps of up to 957 ms, where it had 488. That is within the known issue's 2.7 s. `SharedLinkTest` has kept its limits, and has three new tests |
 | `PaceTest`: a rush of browsers must not raise the bundle, where it had to | Reversed on purpose, and stated in the changelog |
 | A stamp holds the count of stalled slots in place of 16 bits of its check | As strict in practice. The other bytes are still checked |
+| `FleetTest` lets a removed server end as removed or as revoked | As strict, now that removing also revokes. It must still exit, and say why |
+| The drill's browser drops frames from before its place in a move, after a full cell had 20,635 out of order | The model changed, and not the judge. It follows the client's code, but was not compared with Chromium, and [other violations of that run](../measurements/one-cell-with-browsers.md#violations) are unexplained |
+| `RecordedStageTest.norDoesOneWhoJoinedBefore…` is new, and a known issue | It is a loss that came with tracks, and is now in the changelog |
 | `StoredFormatTest`, the tests whose calls changed, and five more remade mutants | As strict |
 | `NativeCurvesTest`, `DeclaredSourceTest`, `OneSeatTest`, `ChartTest`, `SnapshotsTest`, and the tests that lost their marks as known issues | Stricter |
