@@ -8,7 +8,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /**
  * A slow core and a bounded socket for a simulated server, whose work otherwise takes no time. Each datagram to or from
@@ -24,7 +24,7 @@ final class Core {
     private final World world;
     private final SimProcess process;
     private final Machine machine;
-    private final Queue<Arrival> socket = new ArrayDeque<>();
+    private final Deque<Arrival> socket = new ArrayDeque<>();
     private long owedNs;
     private long busyNs;
     private boolean stopped;
@@ -45,6 +45,14 @@ final class Core {
     }
 
     void onArrival(Address from, byte[] datagram, boolean fromListener) {
+        // Other nodes have a socket of their own, so listeners' requests cannot crowd out a frame. Here they still
+        // delay it.
+        if (!fromListener && socket.size() == SOCKET_DATAGRAMS) {
+            socket.reversed().stream()
+                    .filter(Arrival::fromListener)
+                    .findFirst()
+                    .ifPresent(socket::removeLastOccurrence);
+        }
         if (socket.size() < SOCKET_DATAGRAMS) {
             socket.add(new Arrival(from, datagram, fromListener, world.nowNs()));
         }

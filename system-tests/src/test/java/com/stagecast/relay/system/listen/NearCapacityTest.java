@@ -10,7 +10,6 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,7 +41,7 @@ class NearCapacityTest {
 
     /** Real survivors have stood still for 100 to 145 ms. The others have no time to make up for this one too. */
     @Test
-    @KnownIssue("frames missed")
+    @Slow
     void norDoesItCostAFrameWhenASurvivorThenStandsStill() {
         Show show = new Show(Scale.of(1, 6, LISTENERS_EACH), 1);
         List<Core> cores = fill(show, 6);
