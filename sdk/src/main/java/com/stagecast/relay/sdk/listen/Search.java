@@ -316,8 +316,13 @@ final class Search implements Locator.Events, Race.Owner {
                 race.bar(line.address, nowNs + retryNs);
                 if (reason == Reason.OVERLOADED) {
                     seatIsGone |= line.cell().equals(cellOfSeat());
-                    locator.guesses.onRefusedBy(line.cell());
-                    onOverloaded();
+                    if (locator.guesses.onRefusedBy(line.cell())) {
+                        foundFull = true; // The doors have said so already.
+                        race.stop();
+                        pauseIfOver(locator.guesses.hasMore() ? 0 : retryNs);
+                    } else {
+                        onOverloaded();
+                    }
                 } else {
                     onSetback.accept(Cause.of(reason), false);
                 }

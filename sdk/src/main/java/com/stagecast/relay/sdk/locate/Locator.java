@@ -314,7 +314,8 @@ public final class Locator {
     private void start(Locate.Purpose newPurpose, String cell) {
         purpose = newPurpose;
         preferredCell = cell;
-        startedNs = env.nowNs();
+        // A guess in vain only interrupts a search, whose pauses must go on growing.
+        startedNs = guesses.takeRefusal() ? startedNs : env.nowNs();
         hasFailed = false;
         attempt = null;
         dueNs = env.nowNs();
