@@ -105,6 +105,9 @@ test("an operator sets a stage in the console, sees its sources, and is told of 
   await dialog.waitFor({ state: "hidden" });
 
   await page.locator("#rooms").getByText("ana + <b>game (muted)").waitFor();
+  // Mixers run only for a listener that needs them.
+  const stock = { url: await cluster.url("cell-1-1"), token: await cluster.token(room, "fan") };
+  await (await studio.page(t)).evaluate(({ url, token }) => probe.playStock(url, token), stock);
   await press(page, `Set the stage of ${room}`);
   assert.equal(await page.getByLabel("Gain of voice 2").inputValue(), "-12");
   await dialog.getByText(/^core-\d live, core-\d waiting$/).waitFor();
