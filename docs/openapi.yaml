@@ -428,6 +428,7 @@ paths:
         - { name: room, in: query, description: Empty means every room., schema: { type: string, default: "" } }
         - { name: after, in: query, description: The last page's `next`., schema: { type: integer, default: 0 } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+        - { name: also, in: query, description: "`mixes` adds the events about mixes.", schema: { type: string, default: "" } }
       responses:
         "200":
           description: One page.

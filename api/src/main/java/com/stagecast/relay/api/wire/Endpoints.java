@@ -75,7 +75,7 @@ public final class Endpoints {
             Endpoint.of("GET /v1/recordings", Read.ListRecordings.class, Read.RecordingPage.class)
                     .withDefaults(Map.of("room", "", "before", 0, "limit", 100)),
             Endpoint.of("GET /v1/events", Read.ListEvents.class, Read.EventPage.class)
-                    .withDefaults(Map.of("room", "", "after", 0, "limit", 100)),
+                    .withDefaults(Map.of("room", "", "after", 0, "limit", 100, "also", "")),
             Endpoint.of("GET /v1/webhooks", Read.ListWebhooks.class, Read.Webhooks.class),
             Endpoint.of("PUT /v1/webhooks/{name}", Write.PutWebhook.class, Write.Change.class),
             Endpoint.of("DELETE /v1/webhooks/{name}", Write.RemoveWebhook.class, Write.Change.class),

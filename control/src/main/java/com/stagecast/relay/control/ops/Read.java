@@ -31,8 +31,23 @@ public sealed interface Read<A> extends Request<A> {
     /** The seats of up to {@code limit} participants by name, starting after one. */
     record ListListeners(String room, String after, int limit) implements Read<ListenerPage> {}
 
-    /** The events after an event's id, of one room or, with the empty name, of all. */
-    record ListEvents(String room, long after, int limit) implements Read<EventPage> {}
+    /**
+     * The events after an event's id, of one room or, with the empty name, of all.
+     *
+     * @param also {@link #MIXES} for the events about mixes too, which the client of 0.5.0 cannot read, or else empty
+     */
+    record ListEvents(String room, long after, int limit, String also) implements Read<EventPage> {
+        public static final String MIXES = "mixes";
+
+        public ListEvents(String room, long after, int limit) {
+            this(room, after, limit, MIXES);
+        }
+
+        public boolean wants(Event event) {
+            boolean isOfMix = event.type() == Event.Type.MIX_LIMIT_REACHED || event.type() == Event.Type.MIX_FAILED;
+            return (room.isEmpty() || room.equals(event.room())) && (!isOfMix || also.equals(MIXES));
+        }
+    }
 
     /** Who came and went since a cursor that an earlier page gave. The empty cursor means now. */
     record ListPresence(String room, String cursor) implements Read<PresencePage> {}

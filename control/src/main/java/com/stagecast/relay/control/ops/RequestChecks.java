@@ -77,7 +77,8 @@ public final class RequestChecks {
                         limit(r.limit(), MAX_LISTENER_PAGE));
             case Read.ListEvents r -> {
                 require(r.after() >= 0, "an event's id cannot be negative");
-                yield new Read.ListEvents(roomOrNone(r.room()), r.after(), limit(r.limit(), MAX_PAGE));
+                require(List.of("", Read.ListEvents.MIXES).contains(r.also()), "also takes only \"mixes\"");
+                yield new Read.ListEvents(roomOrNone(r.room()), r.after(), limit(r.limit(), MAX_PAGE), r.also());
             }
             case Read.ListRecordings r -> {
                 require(r.before() >= 0, "a recording's id cannot be negative");

@@ -111,6 +111,10 @@ class MixLimitsTest {
         }
 
         assertThat(events(Event.Type.MIX_FAILED)).containsExactly(Booth.ROOM);
+        assertThat(cluster.ok(new Read.ListEvents("", 0, 1000, "")).events())
+                .as("what a released client asks for")
+                .isNotEmpty()
+                .noneMatch(event -> event.type() == Event.Type.MIX_FAILED);
         assertThat(cluster.ok(new Read.Diagnose(Booth.ROOM, "fan")).findings())
                 .anyMatch(finding -> !finding.ok() && finding.detail().contains("libopus0"));
         booth.run(7000);

@@ -218,7 +218,7 @@ public final class Reads {
         long version = state.catalog().version();
         return state.events().isForeign(asked.after(), version)
                 ? new Read.EventPage(List.of(), state.events().lastId(version), true)
-                : state.events().after(asked.room(), asked.after(), asked.limit());
+                : state.events().find(asked);
     }
 
     private Room room(String name) {

@@ -35,15 +35,20 @@ public final class EventLog {
 
     /** The events of one room, or of all with the empty name. */
     public Read.EventPage after(String room, long id, int limit) {
+        return find(new Read.ListEvents(room, id, limit));
+    }
+
+    public Read.EventPage find(Read.ListEvents asked) {
+        long id = asked.after();
         List<Event> found = new ArrayList<>();
         long next = Math.max(id, forgottenId);
         int scanned = 0;
         for (Event event : byId.tailMap(id, false).values()) {
-            if (found.size() == limit || scanned++ == MAX_SCANNED) {
+            if (found.size() == asked.limit() || scanned++ == MAX_SCANNED) {
                 break;
             }
             next = event.id();
-            if (room.isEmpty() || room.equals(event.room())) {
+            if (asked.wants(event)) {
                 found.add(event);
             }
         }
