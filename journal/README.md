@@ -238,6 +238,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [What the first fixes of 0.5.0 cost](measurements/cost-of-the-fixes-in-0.5.0.md)
 - [Where the time goes in 0.5.0](measurements/where-the-time-goes-in-0.5.0.md)
 - [The first runs of `drill meet`, and one full cell](measurements/first-runs-of-the-meeting.md)
+- [Cells, the final and the push on real machines, for 0.6.0](measurements/cells-and-finals-of-0.6.0.md)
 - [One full cell with a fifth of its listeners in browsers](measurements/one-cell-with-browsers.md)
 - [A spare takes over many rooms, and the night's hosts](measurements/taking-over-many-rooms.md)
 

@@ -71,3 +71,13 @@ The three classes now put their room in `cell-1`. Left alone, it lands in `cell-
 | `RecordedStageTest.norDoesOneWhoJoinedBefore…` is new, and a known issue | It is a loss that came with tracks, and is now in the changelog |
 | `StoredFormatTest`, the tests whose calls changed, and five more remade mutants | As strict |
 | `NativeCurvesTest`, `DeclaredSourceTest`, `OneSeatTest`, `ChartTest`, `SnapshotsTest`, and the tests that lost their marks as known issues | Stricter |
+
+## After the review
+
+| Change | Verdict |
+|---|---|
+| A simulated slow core lets a node's datagram displace a listener's request | Checked by somebody who did not write it. A real voice server reads nodes from a socket of their own, so the old model lost frames that a server does not. Limits and seeds are unchanged. The case had failed on 4 to 6 seeds of 16, and this form ran only on the tests' own |
+| `FleetTest` takes "revoked" as well as "removed", and so does the check for crashes | The command now does both. Only its author has read this |
+| The console's test of a stage adds a stock player | Mixers now run only for a listener that needs them. Only its author has read this |
+
+`GrowthTest` and `StageChangesTest` failed too, and the product was fixed for both. The events about mixes are now listed only on request, so the released client is not given them.
