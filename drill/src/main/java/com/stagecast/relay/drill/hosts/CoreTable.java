@@ -51,6 +51,19 @@ final class CoreTable {
         return new Report.Table("Cores in each phase", rows);
     }
 
+    Report.Table joins() {
+        List<List<String>> counts = new ArrayList<>();
+        counts.add(
+                Stream.concat(Stream.of(""), phases.stream().map(Phase::name)).toList());
+        for (String name : HostMeter.JOIN_COUNTERS) {
+            List<String> row = new ArrayList<>(List.of(name));
+            phases.forEach(phase -> row.add(Long.toString(
+                    (long) rise(phase, sample -> sample.joinCounts().getOrDefault(name, 0L)))));
+            counts.add(row);
+        }
+        return new Report.Table("Joins at the voice servers in each phase", counts);
+    }
+
     private static String kindOf(Host host) {
         return host.takes(Duty.VOICE)
                 ? "voice"

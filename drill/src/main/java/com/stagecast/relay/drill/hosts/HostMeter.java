@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -20,6 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What the rig and the nodes cost on one host, and how well it runs, in each period of the scenario. It is the director's. */
 final class HostMeter {
+    static final List<String> JOIN_COUNTERS = List.of(
+            "joins_total",
+            "join_wait_us_total:queue",
+            "join_wait_us_total:token",
+            "join_wait_us_total:directory",
+            "locates_total",
+            "dropped_total:busy",
+            "admission_ms_total:slow",
+            "covers_total");
+
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final List<Swarm> swarms;
@@ -43,6 +54,7 @@ final class HostMeter {
      * @param datagrams that simulated clients received
      * @param lateNs the latest that a thread of the {@link StallWatch} woke
      * @param sent frames, by the voice servers here
+     * @param joinCounts their {@link #JOIN_COUNTERS}
      */
     record Sample(
             double busy,
@@ -54,6 +66,7 @@ final class HostMeter {
             long lateNs,
             long sent,
             long sentByStandbys,
+            Map<String, Long> joinCounts,
             CoreTimes cores,
             Map<String, ThreadMeter.Use> threads) {}
 
@@ -75,6 +88,8 @@ final class HostMeter {
     void sample() {
         long sent = rig.total("voice.deliveries_total");
         long sentByStandbys = rig.total("voice.standby_deliveries_total");
+        Map<String, Long> joinCounts = new TreeMap<>();
+        JOIN_COUNTERS.forEach(name -> joinCounts.put(name, rig.total("voice." + name)));
         samples.add(CompletableFuture.supplyAsync(
                 () -> new Sample(
                         Math.round(100 * system.getCpuLoad()) / 100.0,
@@ -86,6 +101,7 @@ final class HostMeter {
                         stalls.takeWorstNs(),
                         sent,
                         sentByStandbys,
+                        joinCounts,
                         takeCoreTimes(),
                         threadMeter.take()),
                 reader));

@@ -59,8 +59,8 @@ final class TimeTables {
     }
 
     List<Table> tables() {
-        return List.of(
-                byHost(), singles(), new CoreTable(plan, logs, phases, programme.periodNs()).table(), longGaps());
+        CoreTable cores = new CoreTable(plan, logs, phases, programme.periodNs());
+        return List.of(byHost(), singles(), cores.table(), longGaps(), cores.joins());
     }
 
     private Table byHost() {

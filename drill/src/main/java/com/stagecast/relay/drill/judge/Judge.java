@@ -63,7 +63,7 @@ public final class Judge {
                         .toList(),
                 Timeline.of(evidence, silences),
                 evidence.counters,
-                List.of(),
+                JoinTable.of(tally),
                 Map.of());
     }
 

@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What the judge found.
@@ -16,7 +17,7 @@ import java.util.Map;
  * @param witnesses for a key, who saw its worst value or its first violations, when, and near which fault
  * @param details further numbers, on which no limit can be set
  * @param counters the relay's own, summed over its nodes; they explain results, and give only costs
- * @param tables where the time went, on many hosts
+ * @param tables where the time went
  * @param slownessByHost in each period, on many hosts
  */
 public record Report(
@@ -81,7 +82,7 @@ public record Report(
                 incidents,
                 timeline,
                 counters,
-                ofTime,
+                Stream.concat(ofTime.stream(), tables.stream()).toList(),
                 slowness);
     }
 

@@ -337,8 +337,18 @@ final class Visit implements ListenerEvents {
         }
 
         @Override
-        public void onJoinDatagram(Reader datagram) {
-            ear.onJoinDatagram(datagram, stage.nowNs());
+        public boolean isTraced() {
+            return ear.isTraced();
+        }
+
+        @Override
+        public void onSearch() {
+            ear.onSearch();
+        }
+
+        @Override
+        public void onJoinDatagram(Reader datagram, long unreadNs) {
+            ear.onJoinDatagram(datagram, unreadNs, stage.nowNs());
         }
 
         @Override

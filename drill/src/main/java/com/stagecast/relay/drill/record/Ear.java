@@ -35,7 +35,7 @@ public final class Ear {
     private final boolean cleanLink;
     private final long startNs;
     private final int event;
-    private @Nullable JoinTrace trace = new JoinTrace(); // until the first frame
+    private @Nullable JoinTrace trace; // until the first frame, and from a search for a server until the next
     private Wait.Kind waitsAs;
 
     private Who who;
@@ -84,6 +84,7 @@ public final class Ear {
         this.cleanLink = cleanLink;
         this.event = event;
         this.startNs = nowNs;
+        trace = new JoinTrace(nowNs);
         waitsAs = event < 0 ? Wait.Kind.JOIN : Wait.Kind.EVENT;
         who = new Who(listener, room.name(), "", "");
         cell = tally.cell("");
@@ -132,14 +133,27 @@ public final class Ear {
         }
     }
 
-    public void onJoinDatagram(Reader datagram, long nowNs) {
+    public void onJoinDatagram(Reader datagram, long unreadNs, long nowNs) {
         if (trace != null) {
-            trace.onDatagram(datagram, nowNs - startNs);
+            trace.onDatagram(datagram, unreadNs, nowNs);
         }
+    }
+
+    /** It has asked a door for a server. */
+    public void onSearch() {
+        trace = trace == null && hasHeard() ? new JoinTrace(lastPlayedNs) : trace;
+    }
+
+    /** Whether {@link #onJoinDatagram} is of use. */
+    public boolean isTraced() {
+        return trace != null;
     }
 
     public void onSeated(String server, String cellName, long nowNs) {
         noteCellHeld(nowNs);
+        if (trace != null) {
+            trace.onSeated(nowNs);
+        }
         changedCell |= !who.cell().isEmpty() && !who.cell().equals(cellName);
         who = new Who(who.listener(), room.name(), server, cellName);
         cell = tally.cell(cellName);
@@ -205,6 +219,13 @@ public final class Ear {
             }
         } else if (owed > lastOwed) {
             closeGap(slot, owed - lastOwed, isOwed, bothNs, period, nowNs);
+        }
+        if (trace != null) {
+            int fault = programme.faultNear(lastPlayedNs, nowNs);
+            if (fault >= 0) {
+                trace.end(tally, Incident.idOfFault(fault), nowNs);
+            }
+            trace = null;
         }
         if (isOwed) {
             countPlayed(script.captureNs(slot), period, nowNs);
@@ -470,6 +491,9 @@ public final class Ear {
         }
         long fromNs = Math.min(nowNs, startNs + link.outageNs(startNs, nowNs));
         addWait(kind, who, fromNs, nowNs, Math.max(0, Math.min(seatedNs, nowNs) - fromNs), heard);
+        if (heard && event >= 0 && trace != null) {
+            trace.end(tally, Incident.idOfEvent(event), nowNs);
+        }
         trace = null;
     }
 

@@ -39,6 +39,9 @@ public final class Tally {
     /** Every wait for a first frame, and every long gap in a fault, by a name that says which. */
     public final SortedMap<String, Histogram> singleWaits = new TreeMap<>();
 
+    /** By the event or the fault that made listeners join, and by how long they took. */
+    public final SortedMap<String, JoinSteps> joinSteps = new TreeMap<>();
+
     public final Map<Sum, Long> sums = new EnumMap<>(Sum.class);
 
     /** How many listeners wanted to hear, and how many had a seat, at the end of each period. */
@@ -166,6 +169,7 @@ public final class Tally {
         other.waits.all().forEach(waits::add);
         other.moves.forEach((key, move) -> moves.merge(key, move, Move::plus));
         other.singleWaits.forEach((name, times) -> singleWaits(name).add(times));
+        other.joinSteps.forEach((name, steps) -> joinSteps(name).add(steps));
         neverHeard = neverHeard.what().isEmpty() ? other.neverHeard : neverHeard;
         nearlyLate.add(other.nearlyLate);
         controlCalls.add(other.controlCalls);
@@ -182,6 +186,10 @@ public final class Tally {
 
     Histogram singleWaits(String name) {
         return singleWaits.computeIfAbsent(name, _ -> Histograms.withDigits(2));
+    }
+
+    JoinSteps joinSteps(String name) {
+        return joinSteps.computeIfAbsent(name, _ -> new JoinSteps());
     }
 
     ClientTally client(Client client) {

@@ -17,8 +17,15 @@ public interface Device {
             return false;
         }
 
-        /** A client that has no seat yet has sent a datagram, or is being given one. */
-        default void onJoinDatagram(Reader datagram) {}
+        /** The client is about to ask a door for a server. */
+        default void onSearch() {}
+
+        default boolean isTraced() {
+            return false;
+        }
+
+        /** A client that is traced has sent a datagram, or is being given one that was due this long ago. */
+        default void onJoinDatagram(Reader datagram, long unreadNs) {}
 
         /** The link lost a datagram, whose first byte was {@code type}. */
         default void onLost(boolean inbound, int type, long atNs) {}

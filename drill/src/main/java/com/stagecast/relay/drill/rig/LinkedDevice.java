@@ -202,8 +202,11 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     @Override
     public void send(Address to, byte[] datagram, int length) {
         long nowNs = clock.nowNs();
-        if (watcher.isJoining()) {
-            watcher.onJoinDatagram(new Reader(datagram).wrap(datagram, length));
+        if (datagram[0] == Datagram.LOCATE) {
+            watcher.onSearch();
+        }
+        if (watcher.isTraced()) {
+            watcher.onJoinDatagram(new Reader(datagram).wrap(datagram, length), 0);
         }
         if (up.losses.loses(nowNs) || up.happens(extraLoss)) {
             watcher.onLost(false, datagram[0], nowNs);
@@ -232,10 +235,10 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         if (model.timedBursts()) {
             up.losses.advance(clock.nowNs());
         }
-        if (watcher.isJoining()) {
+        if (watcher.isTraced()) {
             Reader copy = new Reader(datagram.array()).wrap(datagram.array(), datagram.limit());
             copy.skip(datagram.position());
-            watcher.onJoinDatagram(copy);
+            watcher.onJoinDatagram(copy, Math.max(0, heldNs() - model.rttNs() / 2 - distanceNs.applyAsLong(from)));
         }
         if (typeOf(datagram) == Datagram.OFFER && watcher.isJoining()) {
             exchangeKeys(from, new Reader(datagram.raw(datagram.remaining())));

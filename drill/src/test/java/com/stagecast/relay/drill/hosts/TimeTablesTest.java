@@ -143,6 +143,7 @@ class TimeTablesTest {
                 second == 7 ? 150 * MS : 0,
                 1000L * second,
                 100L * Math.max(0, second - 6),
+                Map.of(),
                 new CoreTimes(3000 - stolenMs, 1000, 0, stolenMs),
                 Map.of("voice: " + ThreadMeter.kindOf("voice-3"), new Use(1000, 300, 600)));
     }

@@ -34,19 +34,19 @@ public final class RemoteListeners implements Hub {
 
     @Override
     public void join(Applicant applicant, JoinRequest request, long begunNs) {
-        admission.join(request, begunNs, new Application(applicant));
+        admission.join(request, begunNs, new Application(applicant, true));
     }
 
     @Override
     public void restore(Applicant applicant, byte[] ticket, long begunNs) {
-        admission.restore(shared.seats().credentials.read(ticket), begunNs, new Application(applicant));
+        admission.restore(shared.seats().credentials.read(ticket), begunNs, new Application(applicant, true));
     }
 
     @Override
     public void standBy(Applicant applicant, byte[] ticket, String itsServer) {
         admission.standBy(
                 shared.seats().credentials.read(ticket),
-                new Application(applicant),
+                new Application(applicant, false),
                 () -> shared.way().replies().send(() -> applicant.connection().onStandingBy(itsServer)));
     }
 
@@ -73,9 +73,11 @@ public final class RemoteListeners implements Hub {
 
     private final class Application implements Admission.Applicant {
         private final Hub.Applicant applicant;
+        private final boolean isJoin;
 
-        Application(Hub.Applicant applicant) {
+        Application(Hub.Applicant applicant, boolean isJoin) {
             this.applicant = applicant;
+            this.isJoin = isJoin;
         }
 
         @Override
@@ -89,7 +91,12 @@ public final class RemoteListeners implements Hub {
                     new RemoteSeat(shared, pass, applicant.connection(), applicant.address(), applicant.takes());
             RoomAudio audio = seat.outlet.acquireAudio(
                     shared.way().mirrors(), shared.env().random());
-            answer(true, connection -> connection.onReserved(seat, audio));
+            answer(true, connection -> {
+                connection.onReserved(seat, audio);
+                if (isJoin) {
+                    connection.onChecked();
+                }
+            });
             return seat;
         }
 

@@ -46,13 +46,13 @@ public final class Connection implements Liveness.Listener {
     private boolean toldPlays;
     private boolean toldHeard;
 
-    /** When the hello came, what a repeat of it is told, and the requests that wait for its answer. */
-    private record Greeting(long helloNs, Reply answer, List<Runnable> early) {}
+    /** When the hello came and its present step began, what a repeat of it is told, and the requests that wait for its answer. */
+    private record Greeting(long helloNs, long stepNs, Reply answer, List<Runnable> early) {}
 
     Connection(Shared server, Session session, long helloNs) {
         this.server = server;
         this.session = session;
-        greeting = new Greeting(helloNs, new Reply.Pending(), new ArrayList<>(0));
+        greeting = new Greeting(helloNs, server.env().nowNs(), new Reply.Pending(), new ArrayList<>(0));
         server.counts()[standing]++;
     }
 
@@ -62,8 +62,24 @@ public final class Connection implements Liveness.Listener {
         playback = new Playback(server, audio, session);
     }
 
+    /** The seat is a join's, and now waits for its room's feed and the directory. */
+    public void onChecked() {
+        Greeting opened = Objects.requireNonNull(greeting);
+        long nowNs = server.env().nowNs();
+        countWait("join_wait_us_total:queue", opened.stepNs() - opened.helloNs());
+        countWait("join_wait_us_total:token", nowNs - opened.stepNs());
+        greeting = new Greeting(opened.helloNs(), nowNs, opened.answer(), opened.early());
+    }
+
+    private void countWait(String counter, long ns) {
+        server.env().counters().get(counter).add(ns / 1000);
+    }
+
     public void onJoined(Reply.Joined joined, Reply.Advice advice) {
         long nowNs = server.env().nowNs();
+        countWait(
+                "join_wait_us_total:directory",
+                nowNs - Objects.requireNonNull(greeting).stepNs());
         sit();
         welcome(joined, advice, nowNs);
         playback().catchUp(Mark.NONE, Mark.LAST, nowNs);
@@ -339,7 +355,7 @@ public final class Connection implements Liveness.Listener {
         leaseEndNs = nowNs + firstLeaseNs();
         AudioKeys keys = playback().keys(playback().broadcast().roomKey);
         long helloNs = Objects.requireNonNull(greeting).helloNs();
-        greeting = new Greeting(helloNs, new Reply.Welcome(helloNs / 1000, keys, joined, advice), List.of());
+        greeting = new Greeting(helloNs, nowNs, new Reply.Welcome(helloNs / 1000, keys, joined, advice), List.of());
         send(greeting.answer());
         playback().place(nowNs);
     }
