@@ -7,7 +7,10 @@ import com.stagecast.relay.drill.fuzz.RandomRecordings;
 import com.stagecast.relay.drill.fuzz.RandomScenario;
 import com.stagecast.relay.drill.fuzz.RandomSources;
 import com.stagecast.relay.drill.fuzz.RandomStages;
+import com.stagecast.relay.drill.fuzz.RandomUpgrades;
 import com.stagecast.relay.drill.fuzz.SeedRun;
+import com.stagecast.relay.drill.rig.sim.BaseBuild;
+import com.stagecast.relay.drill.rig.sim.seam.Build;
 import com.stagecast.relay.drill.scenario.Bursts;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.server.config.Spelling;
@@ -69,6 +72,11 @@ public final class FuzzCommand implements Callable<Integer> {
     private boolean caps;
 
     @Option(
+            names = "--upgrades",
+            description = "Rolls from the base build to this one, back and forward, under a show.")
+    private boolean upgrades;
+
+    @Option(
             names = "--bursts",
             split = ",",
             paramLabel = "packets|time",
@@ -85,41 +93,37 @@ public final class FuzzCommand implements Callable<Integer> {
         if (seeds < 1 || threads < 1) {
             throw new IllegalArgumentException("--seeds and --threads must be at least 1");
         }
-        if (Stream.of(!files.isEmpty(), harsh, failover, sources, stages, recordings, caps)
+        if (Stream.of(!files.isEmpty(), harsh, failover, sources, stages, recordings, caps, upgrades)
                         .filter(chosen -> chosen)
                         .count()
                 > 1) {
             throw new IllegalArgumentException(
-                    "FILE, --harsh, --failover, --sources, --stages, --recordings and --caps exclude each other");
+                    "FILE, --harsh, --failover, --sources, --stages, --recordings, --caps and --upgrades exclude each other");
         }
         if (handoffs && (harsh || !files.isEmpty())) {
             throw new IllegalArgumentException("--handoffs goes with neither FILE nor --harsh");
         }
-        if ((stolen || shared) && (failover || sources || stages || recordings || caps || !files.isEmpty())) {
+        boolean judgesItself = sources || stages || recordings || caps || upgrades;
+        if ((stolen || shared) && (failover || judgesItself || !files.isEmpty())) {
             throw new IllegalArgumentException(
                     "--stolen-time and --shared-link go only with the default schedules and --harsh");
         }
-        if (browsers && (failover || sources || recordings || !files.isEmpty())) {
+        if (browsers && (failover || sources || recordings || upgrades || !files.isEmpty())) {
             throw new IllegalArgumentException(
-                    "--browsers goes with none of FILE, --failover, --sources and --recordings");
+                    "--browsers goes with none of FILE, --failover, --sources, --recordings and --upgrades");
         }
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
         }
-        if (sources || stages || recordings || caps) {
-            String kind = sources ? "--sources" : stages ? "--stages" : caps ? "--caps" : "--recordings";
+        if (judgesItself) {
+            String kind = sources
+                    ? "--sources"
+                    : stages ? "--stages" : caps ? "--caps" : upgrades ? "--upgrades" : "--recordings";
             if (handoffs) {
                 throw new IllegalArgumentException("--handoffs does not go with " + kind);
             }
             System.out.println("== random " + kind);
-            Campaign campaign = Campaign.of(
-                    sources
-                            ? RandomSources::run
-                            : stages ? RandomStages::run : caps ? RandomCaps::run : RandomRecordings::run,
-                    from,
-                    seeds,
-                    threads,
-                    FuzzCommand::print);
+            Campaign campaign = Campaign.of(selfJudging(), from, seeds, threads, FuzzCommand::print);
             return sumUp(campaign, "fuzz " + kind + " --seeds 1 --from SEED") ? 0 : 1;
         }
         boolean passed = true;
@@ -127,6 +131,16 @@ public final class FuzzCommand implements Callable<Integer> {
             passed &= run(series);
         }
         return passed ? 0 : 1;
+    }
+
+    private LongFunction<SeedRun> selfJudging() throws IOException, InterruptedException {
+        if (upgrades) {
+            Build base = BaseBuild.load(Path.of(System.getProperty("stagecast.home")));
+            return seed -> RandomUpgrades.run(seed, base);
+        }
+        return sources
+                ? RandomSources::run
+                : stages ? RandomStages::run : caps ? RandomCaps::run : RandomRecordings::run;
     }
 
     private Series random() {

@@ -94,11 +94,19 @@ public final class Harness implements Hooks {
 
     /** Runs a further machine of a role, on a port of its own, under the same conditions. */
     public <M extends Machine> M runBeside(Role role, Env.Branch port, Function<Env, M> constructor) {
-        FaultyRole faulty = new FaultyRole(this, role, port.env());
-        M machine = constructor.apply(faulty);
-        faulty.run(machine);
-        port.start().accept(faulty);
+        Env.Branch faulty = beside(role, port);
+        M machine = constructor.apply(faulty.env());
+        faulty.start().accept(machine);
         return machine;
+    }
+
+    /** Puts a further port of a role under the same conditions. */
+    public Env.Branch beside(Role role, Env.Branch port) {
+        FaultyRole faulty = new FaultyRole(this, role, port.env());
+        return new Env.Branch(faulty, machine -> {
+            faulty.run(machine);
+            port.start().accept(faulty);
+        });
     }
 
     /** The log that a role has opened. */

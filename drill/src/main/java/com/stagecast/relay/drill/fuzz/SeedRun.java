@@ -43,9 +43,12 @@ public record SeedRun(long seed, List<String> violations, Map<Key, Double> value
         try {
             return run.get();
         } catch (RuntimeException | AssertionError bug) {
-            StackTraceElement[] stack = bug.getStackTrace();
-            String where = stack.length == 0 ? "" : " at " + stack[0];
-            return new SeedRun(seed, List.of(bug + where), Map.of(), 0, 0);
+            return new SeedRun(seed, List.of(describe(bug)), Map.of(), 0, 0);
         }
+    }
+
+    static String describe(Throwable bug) {
+        StackTraceElement[] stack = bug.getStackTrace();
+        return bug + (stack.length == 0 ? "" : " at " + stack[0]);
     }
 }

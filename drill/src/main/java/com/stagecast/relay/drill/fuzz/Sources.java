@@ -11,6 +11,7 @@ import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** The apps and encoders that speak a {@link Script} in one room. */
 final class Sources {
@@ -18,7 +19,7 @@ final class Sources {
     boolean areTalking = true;
 
     private final SimCluster cluster;
-    private final Hosts hosts;
+    private final IntFunction<SimProcess> spawnOnHost;
     private final String room;
     private final Holder holder;
     private long latestCount;
@@ -44,8 +45,12 @@ final class Sources {
     }
 
     Sources(SimCluster cluster, Hosts hosts, String room, Holder holder) {
+        this(cluster, hosts::spawnOn, room, holder);
+    }
+
+    Sources(SimCluster cluster, IntFunction<SimProcess> spawnOnHost, String room, Holder holder) {
         this.cluster = cluster;
-        this.hosts = hosts;
+        this.spawnOnHost = spawnOnHost;
         this.room = room;
         this.holder = holder;
         script = holder.isStage() ? new Script.Tones() : new Script.Counting();
@@ -84,7 +89,7 @@ final class Sources {
     }
 
     private void speak(int voice, int host, SpeakerOptions options) {
-        SimProcess process = hosts.spawnOn(host);
+        SimProcess process = spawnOnHost.apply(host);
         String token = cluster.token(name(voice), room, Claims.Access.SPEAKER);
         talk(
                 voice,

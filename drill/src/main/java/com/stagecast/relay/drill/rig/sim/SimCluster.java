@@ -5,10 +5,8 @@ import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Operations;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.core.token.TokenKeys;
@@ -17,6 +15,7 @@ import com.stagecast.relay.drill.fault.Fleet;
 import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.rig.Readiness;
 import com.stagecast.relay.drill.rig.Scale;
+import com.stagecast.relay.drill.rig.sim.seam.Build;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.secure.Trust;
@@ -94,7 +93,7 @@ public final class SimCluster implements Operations {
         SigningKey clusterKey = SigningKey.generate(world.random());
         minter = new Minter(SigningKey.generate(world.random()));
         tokens = new TokenKeys(minter.jwks(), "");
-        fleet = new SimFleet(world, homes, layout, clusterKey, new Tokens() {
+        fleet = new SimFleet(world, homes, layout, new SimNode.Secrets(clusterKey, () -> minter.jwks()), new Tokens() {
             @Override
             public Claims verify(String token, long wallMs) throws BadTokenException {
                 return tokens.verify(token, wallMs);
@@ -115,7 +114,17 @@ public final class SimCluster implements Operations {
     }
 
     static SimCluster start(Scale scale, long seed, boolean onIslands) {
-        SimCluster cluster = new SimCluster(scale, seed, onIslands);
+        return start(new SimCluster(scale, seed, onIslands), seed);
+    }
+
+    /** The same with every node of this build. */
+    public static SimCluster start(Scale scale, long seed, Build build) {
+        SimCluster cluster = new SimCluster(scale, seed);
+        cluster.layout.nodes().forEach(node -> cluster.node(node.name()).setBuild(build));
+        return start(cluster, seed);
+    }
+
+    private static SimCluster start(SimCluster cluster, long seed) {
         cluster.layout.nodes().forEach(cluster.fleet::start);
         cluster.ok(new Write.FoundCluster());
         List<String> awaited = List.of("the registry");
@@ -261,23 +270,16 @@ public final class SimCluster implements Operations {
             return;
         }
         SimNode member = members.get(world.random().nextInt(members.size()));
-        Registry registry = member.machine(Registry.class);
-        try {
-            registry.throttle().check(requestId, request);
-        } catch (RefusedException e) {
-            once.accept(e.toAnswer());
-            return;
-        }
-        member.process().post(() -> registry.call(request instanceof Read ? "" : requestId, request, once));
-        failIfLost(member, registry, world.nowNs() + CALL_TIMEOUT_NS, answered, fail);
+        member.call(requestId, request, once);
+        failIfLost(member, member.process(), world.nowNs() + CALL_TIMEOUT_NS, answered, fail);
     }
 
-    private void failIfLost(SimNode member, Operations asked, long untilNs, boolean[] answered, Runnable fail) {
+    private void failIfLost(SimNode member, SimProcess asked, long untilNs, boolean[] answered, Runnable fail) {
         world.after(Timing.SECOND / 4, () -> {
             if (!answered[0]) {
                 if (world.nowNs() > untilNs
                         || !isReachable(member)
-                        || !member.machine(Operations.class).equals(asked)) {
+                        || !member.process().equals(asked)) {
                     fail.run();
                 } else {
                     failIfLost(member, asked, untilNs, answered, fail);

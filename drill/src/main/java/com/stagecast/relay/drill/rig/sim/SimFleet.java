@@ -1,6 +1,5 @@
 package com.stagecast.relay.drill.rig.sim;
 
-import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.drill.fault.Conditions;
@@ -12,7 +11,6 @@ import com.stagecast.relay.drill.rig.Layout;
 import com.stagecast.relay.drill.scenario.StolenTime;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
 import com.stagecast.relay.protocol.env.Address;
-import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.SimProcess;
@@ -35,7 +33,7 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
     private final World world;
     private final Homes homes;
     private final Layout layout;
-    private final SigningKey clusterKey;
+    private final SimNode.Secrets secrets;
     private final Tokens tokens;
     private final Map<String, SimNode> byName = new LinkedHashMap<>();
     private final Map<String, SimGroup> groupsByCell = new HashMap<>();
@@ -43,11 +41,11 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
     private @Nullable DtlsIdentity edgesIdentity;
     private int nextFreePort = 32_768;
 
-    SimFleet(World world, Homes homes, Layout layout, SigningKey clusterKey, Tokens tokens) {
+    SimFleet(World world, Homes homes, Layout layout, SimNode.Secrets secrets, Tokens tokens) {
         this.world = world;
         this.homes = homes;
         this.layout = layout;
-        this.clusterKey = clusterKey;
+        this.secrets = secrets;
         this.tokens = tokens;
     }
 
@@ -67,13 +65,7 @@ final class SimFleet implements Fleet, SimGroup.Wiring {
                         .computeIfAbsent(node.cell(), _ -> new SimGroup(homes.of(node), this))
                         .add(node)
                 : null;
-        return new SimNode(
-                node,
-                Provision.of(clusterKey, node),
-                seeds,
-                tokens,
-                member,
-                layout.scale().servers());
+        return new SimNode(node, secrets, seeds, tokens, member, layout.scale().servers());
     }
 
     private SimProcess spawnBeside(Node node) {

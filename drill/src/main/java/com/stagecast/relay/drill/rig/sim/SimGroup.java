@@ -1,11 +1,14 @@
 package com.stagecast.relay.drill.rig.sim;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.World;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +24,16 @@ final class SimGroup {
     private static final long ELECTION_MIN_NS = 300 * Timing.MS;
     private static final long ELECTION_MAX_NS = 900 * Timing.MS;
 
+    private static final int ENTRIES_A_COMPARISON = 16;
+
     private final World world;
     private final Wiring wiring;
     private final List<SimMember> members = new ArrayList<>();
     private final List<byte[]> committed = new ArrayList<>();
     private final List<byte[]> results = new ArrayList<>();
     private final List<Proposal> inFlight = new ArrayList<>();
+    private final Map<Integer, Integer> fingerprints = new HashMap<>();
+    private boolean comparesStates;
     private @Nullable SimMember leader;
     private long electAtNs;
 
@@ -114,6 +121,20 @@ final class SimGroup {
             results.add(result);
         } else if (!Arrays.equals(results.get(index), result)) {
             throw new IllegalStateException(member.name() + " diverged from its group at log entry " + index);
+        }
+    }
+
+    void compareStates() {
+        comparesStates = true;
+    }
+
+    /** Real members compare fingerprints now and then, and outvote one that differs. Here they do so far more often. */
+    void checkState(Node member, int index, ReplicatedState state) {
+        if (comparesStates && index % ENTRIES_A_COMPARISON == 0) {
+            int fingerprint = Arrays.hashCode(Snapshots.bytesOf(state.summary()));
+            if (fingerprints.computeIfAbsent(index, _ -> fingerprint) != fingerprint) {
+                throw new IllegalStateException(member.name() + " has another fingerprint after log entry " + index);
+            }
         }
     }
 

@@ -9,10 +9,6 @@ import com.stagecast.relay.drill.fault.Fleet.DiskAction;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.World;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -63,6 +59,10 @@ final class SimMember {
 
     Node node() {
         return node;
+    }
+
+    SimGroup group() {
+        return group;
     }
 
     int stored() {
@@ -246,6 +246,7 @@ final class SimMember {
             int index = applied++;
             byte[] result = state.apply(group.entry(index));
             group.check(node, index, result);
+            group.checkState(node, index, state);
             if (applied >= snapshotAt) {
                 takeSnapshot();
             }
@@ -268,13 +269,7 @@ final class SimMember {
             planSnapshot();
             world.after(world.random().nextLong(200 * Timing.MS), () -> {
                 if (life == this && index > disk.index) {
-                    ByteArrayOutputStream out = new ByteArrayOutputStream();
-                    try {
-                        snapshot.writeTo(out);
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                    disk = new Disk(index, out.toByteArray());
+                    disk = new Disk(index, Snapshots.bytesOf(snapshot));
                 }
             });
         }
@@ -286,11 +281,7 @@ final class SimMember {
 
         void restore(Disk from) {
             if (from.index > applied) {
-                try {
-                    state.restore(new ByteArrayInputStream(from.snapshot));
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
+                Snapshots.restore(state, from.snapshot);
                 applied = from.index;
             }
         }

@@ -1,8 +1,8 @@
 package com.stagecast.relay.drill.rig.sim;
 
 import com.stagecast.relay.core.NodeContext;
-import com.stagecast.relay.core.token.MixerTokens;
 import com.stagecast.relay.drill.fault.Harness;
+import com.stagecast.relay.drill.rig.sim.seam.Host;
 import com.stagecast.relay.mixer.Job;
 import com.stagecast.relay.mixer.Mixer;
 import com.stagecast.relay.mixer.Mixers;
@@ -47,6 +47,17 @@ public final class SimMixers implements Mixers.Host {
 
     List<SimProcess> processes() {
         return List.copyOf(processes);
+    }
+
+    /** A thread for a mixer of another build, which does without the supervisor. */
+    Host lend() {
+        SimProcess process = spawner.get();
+        processes.add(process);
+        Env.Branch port = harness.beside(Role.BROKER, new Env.Branch(process, process::run));
+        return new LentThread(port.env(), port.start(), () -> {
+            process.kill();
+            processes.remove(process);
+        });
     }
 
     /** Ends every worker that has a stage, as a crash of the codec would. */
@@ -149,10 +160,7 @@ public final class SimMixers implements Mixers.Host {
             SimProcess process = spawner.get();
             processes.add(process);
             Mixer mixer = harness.runBeside(
-                    Role.BROKER,
-                    new Env.Branch(process, process::run),
-                    env -> new Mixer(
-                            env, job, broker.identity().trust(), () -> MixerTokens.mint(broker.coreKey(), job.room())));
+                    Role.BROKER, new Env.Branch(process, process::run), env -> SimRoles.mixer(broker, env, job));
             return new Running(process, mixer);
         }
 

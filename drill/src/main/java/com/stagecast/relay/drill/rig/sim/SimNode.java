@@ -1,6 +1,10 @@
 package com.stagecast.relay.drill.rig.sim;
 
-import com.stagecast.relay.control.cell.RoomServer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.stagecast.relay.api.wire.Json;
+import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
@@ -15,21 +19,22 @@ import com.stagecast.relay.drill.fault.Status;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.Usage;
 import com.stagecast.relay.drill.rig.UsageTotals;
-import com.stagecast.relay.media.bridge.Bridge;
+import com.stagecast.relay.drill.rig.sim.seam.Build;
 import com.stagecast.relay.media.broker.Broker;
-import com.stagecast.relay.media.voice.VoiceOptions;
-import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.mixer.Mixers;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.Stall;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -42,12 +47,16 @@ public final class SimNode {
     private static final int DATAGRAMS_A_KEY_EXCHANGE = 25;
 
     private final Node node;
+    private final Secrets secrets;
     private final Provision provision;
     private final List<Node> seeds;
     private final Tokens tokens;
     private final @Nullable SimMember member;
     private final Servers servers;
     private final UsageTotals totals = new UsageTotals();
+    private final Map<String, Long> numbers = new HashMap<>();
+    private @Nullable Build build;
+    private Build.@Nullable Life guest;
     private SimStorage storage = new SimStorage();
     private Conditions conditions = Conditions.NONE;
     private IntFunction<Stream<Stall>> stallsOfThread = _ -> Stream.empty();
@@ -60,18 +69,16 @@ public final class SimNode {
     private long syncedVersion;
     private long catalogBudgetBytes = NodeContext.NO_BUDGET;
 
+    /** What any build makes the node's keys from. */
+    record Secrets(SigningKey clusterKey, Supplier<String> tokenKeys) {}
+
     private record Life(SimProcess process, Harness harness, SimMixers mixers) {}
 
-    SimNode(
-            Node node,
-            Provision provision,
-            List<Node> seeds,
-            Tokens tokens,
-            @Nullable SimMember member,
-            Servers servers) {
+    SimNode(Node node, Secrets secrets, List<Node> seeds, Tokens tokens, @Nullable SimMember member, Servers servers) {
         this.servers = servers;
         this.node = node;
-        this.provision = provision;
+        this.secrets = secrets;
+        provision = Provision.of(secrets.clusterKey(), node);
         this.seeds = seeds;
         this.tokens = tokens;
         this.member = member;
@@ -94,6 +101,22 @@ public final class SimNode {
     /** Has its disk keep the highest catalog version that it has had. Otherwise each start forgets that, which is the harder case. */
     public void keepVersionOnDisk() {
         keepsVersion = true;
+    }
+
+    /**
+     * What it runs from its next start. Such a node has no edge, and its role is out of {@link #machine}'s reach. Its replica group
+     * compares its members' whole states from now on.
+     */
+    public void setBuild(Build next) {
+        build = next;
+        if (member != null) {
+            member.group().compareStates();
+        }
+    }
+
+    /** Its present life, if it was given a build. */
+    public Build.Life guest() {
+        return Objects.requireNonNull(guest, () -> node.name() + " is down, or was given no build");
     }
 
     public boolean isAlive() {
@@ -140,6 +163,10 @@ public final class SimNode {
     }
 
     public Status status(String room) {
+        if (guest != null) {
+            guest.counters()
+                    .forEach((name, value) -> process().counters().get(name).set(value));
+        }
         return life == null ? Status.UNKNOWN : life.harness.status(room);
     }
 
@@ -172,12 +199,28 @@ public final class SimNode {
         if (conditions.readNs() > 0) {
             setCosts(process, conditions.readNs());
         }
-        machine = build(withDisk(context(harness.env(role(), process))), harness);
-        if (machine instanceof Broker broker) {
-            Mixers.follow(context(process), broker, mixers);
+        Env env = harness.env(role(), process);
+        if (build == null) {
+            machine = SimRoles.build(withDisk(context(env)), servers, opener(env, harness), storage);
+            if (machine instanceof Broker broker) {
+                Mixers.follow(context(process), broker, mixers);
+            }
+            Machine harnessed = harness.machine(role(), machine);
+            process.run(role() == Role.BROKER ? mixers.beside(harnessed) : harnessed);
+        } else {
+            guest = build.start(new Build.Site(
+                    node.name(),
+                    seeds.stream()
+                            .map(each -> new String(Json.write(each), UTF_8))
+                            .toList(),
+                    secrets.clusterKey().secret(),
+                    secrets.tokenKeys().get(),
+                    servers.shards(),
+                    new LentThread(env, lent -> process.run(harness.machine(role(), lent)), process::kill),
+                    mixers::lend,
+                    state -> new LentLog(opener(env, harness), state),
+                    storage.lend(node.name(), numbers)));
         }
-        Machine harnessed = harness.machine(role(), machine);
-        process.run(role() == Role.BROKER ? mixers.beside(harnessed) : harnessed);
         setStalls(stallsOfThread);
     }
 
@@ -207,23 +250,21 @@ public final class SimNode {
         return Objects.requireNonNull(records, () -> node.name() + " is no running member");
     }
 
-    private Machine build(NodeContext context, Harness harness) {
-        ReplicatedLog.Opener opener = harness.log(role(), state -> {
+    private ReplicatedLog.Opener opener(Env env, Harness harness) {
+        return harness.log(role(), state -> {
             records = state;
             return Objects.requireNonNull(member)
-                    .open(
-                            context.env(),
-                            state,
-                            () -> conditions.readNs() > 0 ? process().aheadNs() : 0);
+                    .open(env, state, () -> conditions.readNs() > 0 ? process().aheadNs() : 0);
         });
-        return switch (role()) {
-            case VOICE -> new VoiceServer(context, new VoiceOptions(servers.framesPerDatagram(), servers.shards()));
-            case BRIDGE -> new Bridge(context);
-            case BROKER -> new Broker(context, Math.min(servers.shards(), Broker.MOST_THREADS));
-            case REGISTRY -> new Registry(context, opener);
-            case DIRECTORY -> new RoomServer(context, opener);
-            case RECORDER -> storage.start(context);
-        };
+    }
+
+    /** Calls this member of the registry. */
+    <A> void call(String requestId, Request<A> request, Consumer<Answer<A>> done) {
+        if (guest == null) {
+            SimRoles.call(machine(Registry.class), process(), requestId, request, done);
+        } else {
+            new GuestApi(guest).call(requestId, request, done);
+        }
     }
 
     void kill() {
@@ -239,6 +280,7 @@ public final class SimNode {
         }
         life = null;
         machine = null;
+        guest = null;
         records = null;
         syncedVersion = keepsVersion ? syncedVersion : 0;
         paused = false;

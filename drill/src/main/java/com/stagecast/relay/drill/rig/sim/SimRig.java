@@ -56,7 +56,7 @@ public final class SimRig extends ClusterRig implements Shard {
         return new SimRig(SimCluster.start(scale, seed, true), seed);
     }
 
-    private SimRig(SimCluster cluster, long seed) {
+    public SimRig(SimCluster cluster, long seed) {
         super(
                 cluster.layout(),
                 cluster.fleet(),

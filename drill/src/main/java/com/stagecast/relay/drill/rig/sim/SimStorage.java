@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.rig.sim;
 
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.drill.rig.sim.seam.Build;
 import com.stagecast.relay.recorder.Recorder;
 import com.stagecast.relay.recorder.spool.Spool;
 import com.stagecast.relay.recorder.spool.SpoolDisk;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The store of a simulated cluster's recordings, and its recorders' disks. Each can be made to fail. */
 public final class SimStorage implements Store {
-    private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private final NavigableMap<String, byte[]> objects;
     private final Map<String, Disk> disks = new HashMap<>();
     private final Map<String, Recorder> recorders = new HashMap<>();
     private boolean isDown;
@@ -32,7 +33,7 @@ public final class SimStorage implements Store {
 
     /** One recorder's, through all of its lives. */
     public static final class Disk implements SpoolDisk {
-        private final Map<String, ByteArrayOutputStream> files = new TreeMap<>();
+        private final Map<String, ByteArrayOutputStream> files;
         private final Set<String> unreadable = new HashSet<>();
         private final Set<String> hangingFiles = new HashSet<>();
         private final List<Runnable> stuck = new ArrayList<>();
@@ -42,6 +43,10 @@ public final class SimStorage implements Store {
         /** Leaves the work that met a hanging disk. It is no exception, so that no recorder takes it for a failure. */
         private static final class Hang extends Error {
             private static final long serialVersionUID = 1;
+        }
+
+        private Disk(Map<String, ByteArrayOutputStream> files) {
+            this.files = files;
         }
 
         /** From now on these files, and no others, fail to be read. */
@@ -131,8 +136,22 @@ public final class SimStorage implements Store {
         }
     }
 
+    public SimStorage() {
+        objects = new TreeMap<>();
+    }
+
+    /** What another build's simulation has lent to one recorder. */
+    SimStorage(String recorder, Build.Disks lent) {
+        objects = lent.store();
+        disks.put(recorder, new Disk(lent.spool()));
+    }
+
+    Build.Disks lend(String node, Map<String, Long> numbers) {
+        return new Build.Disks(numbers, diskOf(node).files, objects);
+    }
+
     public Disk diskOf(String recorder) {
-        return disks.computeIfAbsent(recorder, _ -> new Disk());
+        return disks.computeIfAbsent(recorder, _ -> new Disk(new TreeMap<>()));
     }
 
     public void setDown(boolean down) {

@@ -1,0 +1,219 @@
+package com.stagecast.relay.drill.fuzz;
+
+import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.drill.fault.Fault;
+import com.stagecast.relay.drill.fault.Injection;
+import com.stagecast.relay.drill.judge.Judge;
+import com.stagecast.relay.drill.judge.Report;
+import com.stagecast.relay.drill.play.Player;
+import com.stagecast.relay.drill.rig.sim.GuestBuild;
+import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimRig;
+import com.stagecast.relay.drill.rig.sim.SimStorage;
+import com.stagecast.relay.drill.rig.sim.seam.Build;
+import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.protocol.wire.Budgets;
+import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
+import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sim.SimProcess;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/**
+ * A seed's upgrade under a live show. A cluster of the base build rolls forward to this one, back in any order, and forward again, and then
+ * its level is raised. Between restarts, single nodes fail. Meanwhile a scenario is played and judged, a stage talks, and a room whose floor
+ * changes hands is recorded.
+ */
+public final class RandomUpgrades {
+    private static final String STAGE = "stage";
+    private static final String RECORDED = "recorded";
+    private static final int STAGE_LISTENERS = 3;
+    private static final double FAULTS_A_STEP = 0.25;
+    private static final int MOST_FAULTS_WHILE_ROLLING = 12;
+    private static final int FAULTS_AFTER_THE_RAISE = 3;
+    private static final long BEGINS_NS = 8 * Timing.SECOND;
+    private static final long FILE_WITHIN_NS = 16 * Timing.SECOND;
+
+    private static final String SHOW = """
+            name = "upgrade"
+            seed = %d
+            speaker_link = "near"
+            listener_links = { near = 0.6, far = 0.4 }
+
+            [scale]
+            run_s = 250
+            cells = 2
+            voice_servers_per_cell = 3
+            seats_per_server = 100
+
+            [[rooms]]
+            id = "match"
+            listeners = 8
+            curve = [[0, 0], [2, 1]]
+            speakers = 3
+            turn_s = [1, 4]
+            deposed_keeps_sending = { share = 0.6, for_s = [0.3, 3] }
+
+            [[rooms]]
+            id = "brief"
+            listeners = 2
+            room_life_s = [3, 8]
+            stay_s = [1, 6]
+
+            [link.near]
+            rtt_ms = [2, 20]
+
+            [link.far]
+            rtt_ms = [80, 160]
+
+            [pass]
+            gap_ms = 500
+            rejoin_s = 0.5
+            """;
+
+    private final long seed;
+    private final Build base;
+    private final Build next = new GuestBuild();
+    private final Dice dice;
+    private final Scenario scenario;
+    private final SimCluster cluster;
+    private final SimRig rig;
+    private final Rollout rollout;
+    private final SimStorage storage = new SimStorage();
+    private final List<Ear> ears = new ArrayList<>();
+    private final List<String> violations = new ArrayList<>();
+    private String doing = "starting";
+    private int turns;
+    private int faults;
+
+    private RandomUpgrades(long seed, Build base) {
+        this.seed = seed;
+        this.base = base;
+        dice = new Dice(seed);
+        scenario = Scenario.parse(SHOW.formatted(seed));
+        cluster = SimCluster.start(scenario.scale(), seed, base);
+        rollout = new Rollout(cluster);
+        for (String cell : List.of("cell-1", "cell-2")) {
+            Node recorder = cluster.layout().addRecorder(cell);
+            cluster.node(recorder.name()).setStorage(storage);
+            cluster.node(recorder.name()).setBuild(base);
+            cluster.ok(new Write.PutNode(recorder));
+            cluster.fleet().start(recorder);
+        }
+        cluster.layout().nodes().forEach(node -> rollout.requireRuns(node, base));
+        rollout.awaitWell();
+        rig = new SimRig(cluster, seed);
+    }
+
+    public static SeedRun run(long seed, Build base) {
+        return SeedRun.guarded(seed, () -> new RandomUpgrades(seed, base).play());
+    }
+
+    private SeedRun play() {
+        rig.at(BEGINS_NS, this::operate); // It runs the world itself, inside the player's run.
+        Report report;
+        try {
+            report = Judge.judge(scenario, List.of(Player.play(scenario, rig)), 0);
+        } catch (RuntimeException | AssertionError bug) {
+            return new SeedRun(seed, List.of(doing + ": " + SeedRun.describe(bug)), Map.of(), faults, 0);
+        }
+        violations.addAll(report.problems());
+        long handoffs = report.details().getOrDefault("handoffs", 0.0).longValue();
+        return new SeedRun(seed, violations, report.values(), faults, handoffs);
+    }
+
+    private void operate() {
+        openStage();
+        cluster.ok(new Write.CreateRoom(RECORDED).withRecording(true));
+        Sources recorded = new Sources(cluster, _ -> cluster.client(), RECORDED, Sources.Holder.APP);
+        FileJudge file = new FileJudge(cluster, RECORDED, Sources.Holder.APP);
+        recorded.start(dice);
+        runFor(3);
+        ears.forEach(Ear::tally);
+
+        List<List<Node>> anyOrder = new ArrayList<>(rollout.steps());
+        Collections.shuffle(anyOrder, new Random(seed));
+        roll("forward", rollout.steps(), next);
+        roll("back", anyOrder, base);
+        roll("forward again", rollout.steps(), next);
+        doing = "raising the level";
+        settle();
+        for (int i = 0; i < FAULTS_AFTER_THE_RAISE; i++) {
+            suffer("after the raise");
+        }
+
+        cluster.ok(new Write.EndRoom(STAGE));
+        cluster.ok(new Write.EndRoom(RECORDED));
+        if (rig.nowNs() > scenario.runNs()) {
+            violations.add("the upgrade outlasted the show");
+        }
+        cluster.world().runFor(FILE_WITHIN_NS);
+        RecordingInfo info =
+                cluster.ok(new Read.ListRecordings(RECORDED, 0, 1)).recordings().getFirst();
+        file.judge(info, storage, false).forEach(violation -> violations.add("the recording: " + violation));
+        if (!info.file().whole()) {
+            violations.add("the recording is not whole");
+        }
+    }
+
+    private void openStage() {
+        cluster.ok(new Write.CreateRoom(STAGE));
+        Sources voices = new Sources(cluster, _ -> cluster.client(), STAGE, Sources.Holder.STAGE);
+        voices.start(dice);
+        while (ears.size() < STAGE_LISTENERS) {
+            SimProcess phone = cluster.client();
+            String token = cluster.token("fan-" + ears.size(), STAGE, Claims.Access.LISTENER);
+            ears.add(new Ear(cluster.world(), voices.script));
+            phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, ears.getLast()));
+        }
+    }
+
+    private void roll(String way, List<List<Node>> steps, Build build) {
+        for (List<Node> nodes : steps) {
+            doing = "rolling %s, at %s"
+                    .formatted(way, nodes.stream().map(Node::name).toList());
+            rollout.restart(nodes, build, dice.chance(0.5), (long) (dice.anySize(0.1, 1.5) * Timing.SECOND));
+            settle();
+            if (dice.chance(FAULTS_A_STEP) && faults < MOST_FAULTS_WHILE_ROLLING) {
+                suffer(doing);
+            }
+        }
+    }
+
+    private void suffer(String when) {
+        List<Node> nodes = cluster.layout().nodes();
+        Node victim = nodes.get(dice.whole(0, nodes.size() - 1));
+        Fault.Kind kind = Fault.Kind.valueOf(dice.oneOf("CRASH", "PAUSE", "DEAF_TO_SERVERS", "DISK_LOSS"));
+        doing = "%s, and %s of %s".formatted(when, kind, victim.name());
+        Injection fault =
+                rig.injector().inject(Fault.of(kind, Fault.Target.MACHINE, Fault.Pick.RANDOM, 0), List.of(victim));
+        faults++;
+        runFor(dice.anySize(0.2, 3));
+        fault.undo().run();
+        settle();
+    }
+
+    private void settle() {
+        rollout.awaitWell();
+        cluster.ok(new Write.GrantFloor(RECORDED, Sources.name(++turns % 2)));
+        for (Ear ear : ears) {
+            Ear.Tally tally = ear.tally();
+            if (tally.gapMs() * Timing.MS > Budgets.GAP_NS || tally.repeats() > 0) {
+                violations.add("%s, at %d s: the stage's listener had %s"
+                        .formatted(doing, rig.nowNs() / Timing.SECOND, tally));
+            }
+        }
+    }
+
+    private void runFor(double seconds) {
+        cluster.world().runFor((long) (seconds * Timing.SECOND));
+    }
+}
