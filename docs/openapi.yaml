@@ -540,6 +540,32 @@ paths:
         "200": { $ref: "#/components/responses/Change" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/cluster/level:
+    parameters: [{ $ref: "#/components/parameters/RequestId" }]
+    put:
+      operationId: RaiseLevel
+      summary: Put a level in force in the whole cluster
+      description: It is refused with `conflict`, and their names, while any node lacks the level or is not heard. Afterwards no build without the level can run.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Raise" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cells/{cell}/level:
+    parameters: [{ name: cell, in: path, required: true, schema: { type: string } }, { $ref: "#/components/parameters/RequestId" }]
+    put:
+      operationId: RaiseCellLevel
+      summary: Put a level in force for what stays inside one cell
+      description: As for the cluster, but only that cell's nodes need the level.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Raise" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Change" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/cells/{name}:
     parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/RequestId" }]
     put:
@@ -927,6 +953,11 @@ components:
       type: string
       enum: [none, idle, quiet, hearing, deaf]
 
+    Raise:
+      type: object
+      required: [level]
+      properties:
+        level: { type: integer, minimum: 1, description: "The level in force changes nothing, and a lower one is refused." }
     Cluster:
       type: object
       properties:
@@ -935,6 +966,17 @@ components:
         rooms: { type: integer }
         barriers: { type: integer, description: Fences that have yet to pass. }
         drain_revision: { type: integer, description: Changes with every drain and undrain of any cell or node. }
+        upgrade:
+          type: object
+          properties:
+            level: { type: integer, description: In force in the whole cluster. }
+            target_level: { type: integer, description: "The highest that a working node has, or that is in force in a cell." }
+            next:
+              type: string
+              enum: [none, replace, start, upgrade, raise]
+              description: "What is safe to do next: nothing, `replace` builds that are too old or too new, `start` or remove nodes that are not heard, `upgrade` those that lack the target level, or `raise` the level."
+            waiting_for: { type: array, items: { type: string }, description: The nodes that the step is about. }
+            advice: { type: string, description: The same for people. }
         cells:
           type: array
           items:
@@ -943,6 +985,7 @@ components:
               name: { type: string }
               health: { $ref: "#/components/schemas/Health" }
               canary: { $ref: "#/components/schemas/Canary" }
+              level: { type: integer, description: "In force inside the cell. A host of the cell can go back to any build that has it." }
               weight: { type: integer }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }
               listeners: { type: integer }
@@ -968,6 +1011,9 @@ components:
               name: { type: string }
               health: { $ref: "#/components/schemas/Health" }
               build: { type: string, description: "The version that it runs, or empty if it is not heard." }
+              lowest_level: { type: integer, description: "Of that build, or 0." }
+              highest_level: { type: integer }
+              fit: { type: string, enum: [unknown, fits, too_old, too_new], description: "A node that is too old or too new does no work, and is not up." }
               roles: { $ref: "#/components/schemas/Roles" }
               cell: { type: string }
               lane: { $ref: "#/components/schemas/Lane" }

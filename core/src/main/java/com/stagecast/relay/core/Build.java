@@ -8,8 +8,5 @@ public final class Build {
     public static final String VERSION =
             Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "unpackaged");
 
-    /** The most that another node may claim as its version. */
-    public static final int MAX_VERSION_LENGTH = 64;
-
     private Build() {}
 }

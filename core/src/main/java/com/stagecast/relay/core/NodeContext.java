@@ -2,6 +2,7 @@ package com.stagecast.relay.core;
 
 import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.token.Tokens;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Identity;
@@ -25,7 +26,8 @@ public record NodeContext(
         Tokens tokens,
         long heapBytes,
         long catalogBudgetBytes,
-        LongSupplier syncedVersion) {
+        LongSupplier syncedVersion,
+        Levels levels) {
     public static final long NO_BUDGET = 0;
 
     /** For a cluster file that does not change, and a disk that syncs at once and is empty at each start. */
@@ -38,7 +40,8 @@ public record NodeContext(
                 tokens,
                 heapBytes,
                 NO_BUDGET,
-                env.counters().get("catalog_version")::value);
+                env.counters().get("catalog_version")::value,
+                Levels.OWN);
     }
 
     /** For a role whose memory has no limit. */
@@ -47,11 +50,15 @@ public record NodeContext(
     }
 
     public NodeContext withDisk(LongSupplier synced) {
-        return new NodeContext(env, self, keys, file, tokens, heapBytes, catalogBudgetBytes, synced);
+        return new NodeContext(env, self, keys, file, tokens, heapBytes, catalogBudgetBytes, synced, levels);
     }
 
     public NodeContext withCatalogBudget(long bytes) {
-        return new NodeContext(env, self, keys, file, tokens, heapBytes, bytes, syncedVersion);
+        return new NodeContext(env, self, keys, file, tokens, heapBytes, bytes, syncedVersion, levels);
+    }
+
+    public NodeContext withLevels(Levels others) {
+        return new NodeContext(env, self, keys, file, tokens, heapBytes, catalogBudgetBytes, syncedVersion, others);
     }
 
     /** The most that the catalog may weigh: its budget, or with none what this node's own heap holds. */

@@ -151,8 +151,10 @@ final class Applier extends BaseStateMachine {
         }
         bytesSinceSnapshot.set(0);
         setup.impairment().beforeSnapshot();
+        directory.stamp(capture.level());
         Archive archive = new Archive(
                 setup.group().name(),
+                capture.level(),
                 Archive.Origin.ofHistory(historyStart),
                 configuration.toByteArray(),
                 // A leader's snapshot makes this one useless, and its load needs the heap that the capture holds.

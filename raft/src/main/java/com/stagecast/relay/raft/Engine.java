@@ -376,7 +376,7 @@ final class Engine implements AutoCloseable {
                 entries.add(entry.getStateMachineLogEntry().getLogData());
             }
         }
-        return new Archive(base.group(), base.origin(), base.configuration(), base.state(), entries);
+        return new Archive(base.group(), base.level(), base.origin(), base.configuration(), base.state(), entries);
     }
 
     List<Member> members() {

@@ -203,7 +203,8 @@ public final class GroupAdmin implements AutoCloseable {
                         everyStanding(),
                         Call.BACKUP,
                         new Writer().bool(unconfirmed).toBytes()));
-                return new Archive(taken.group(), origin, taken.configuration(), taken.state(), taken.entries());
+                return new Archive(
+                        taken.group(), taken.level(), origin, taken.configuration(), taken.state(), taken.entries());
             } catch (NotYetException e) {
                 if (System.nanoTime() - startNs > START_LIMIT.toNanos()
                         || Thread.currentThread().isInterrupted()) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,8 @@ final class Proposals implements ReplicatedLog {
     private long bytesInFlight;
     private long nextCall;
     private volatile String trouble = "";
+    private volatile boolean isAside;
+    private IntSupplier unreadableLevel = () -> 0;
     private volatile Supplier<Agreement> agreement = () -> Agreement.AGREES;
     private volatile long foundingMs = NO_HISTORY;
 
@@ -163,6 +166,25 @@ final class Proposals implements ReplicatedLog {
     /** What the machine last reported. Any thread may ask. */
     String trouble() {
         return trouble;
+    }
+
+    @Override
+    public void standAside(boolean aside) {
+        isAside = aside;
+    }
+
+    /** Any thread may ask. */
+    boolean isAside() {
+        return isAside;
+    }
+
+    void followReplica(Replica replica) {
+        unreadableLevel = replica::unreadableLevel;
+    }
+
+    @Override
+    public int unreadableLevel() {
+        return unreadableLevel.getAsInt();
     }
 
     @Override

@@ -111,6 +111,7 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
     public ReplicatedLog open(ReplicatedState state) {
         Replica opened = new Replica(env, state, failure);
         replica = opened;
+        proposals.followReplica(opened);
         // Ratis registers with it just before it listens, and it is slow to make.
         thread("jmx").start(ManagementFactory::getPlatformMBeanServer);
         keeper = thread("upkeep").start(() -> keep(opened));
@@ -140,8 +141,8 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
         try {
             do {
                 try {
-                    Memory memory = live(state, Memory.NONE);
-                    while (closing.getCount() > 0) {
+                    Memory memory = isAway(state) ? Memory.NONE : live(state, Memory.NONE);
+                    while (closing.getCount() > 0 && !isAway(state)) {
                         LOG.info(
                                 "{} reconnects to {}",
                                 setup.name(),
@@ -177,6 +178,9 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
 
         try (DataDirectory directory = DataDirectory.open(setup.path(), setup.group())) {
             directory.claimFor(keysInForce);
+            if (!state.admits(directory.level())) {
+                return Memory.NONE;
+            }
             proposals.followAgreement(directory::agreement);
             Found disk = repair(setup, directory);
             Gate gate = memory.gateFor(disk.last(), setup.tuning().gate());
@@ -199,7 +203,8 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                     new Upkeep(setup, engine, state, directory)
                             .run(() -> keys.current().equals(keysInForce)
                                     && (gate.isCaughtUp() || listed.equals(file.get()))
-                                    && letFound == proposals.isLetFound());
+                                    && letFound == proposals.isLetFound()
+                                    && !isAway(state));
                 }
                 if (closing.getCount() > 0 && engine.fault.isDone()) {
                     Throwable fault = engine.fault.join();
@@ -216,6 +221,11 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
                 setup.counters().get("log_leads").set(0);
             }
         }
+    }
+
+    /** A member whose build is too old or too new neither votes nor touches its files. */
+    private boolean isAway(Replica state) {
+        return proposals.isAside() || state.unreadableLevel() > 0;
     }
 
     /** It keeps no snapshot in memory. */
@@ -278,7 +288,13 @@ public final class RaftMember implements ReplicatedLog.Opener, AutoCloseable {
 
     private ByteString archive(Replica.Capture capture) {
         try {
-            return new Archive(setup.group().name(), Archive.Origin.UNKNOWN, new byte[0], capture.state(), List.of())
+            return new Archive(
+                            setup.group().name(),
+                            capture.level(),
+                            Archive.Origin.UNKNOWN,
+                            new byte[0],
+                            capture.state(),
+                            List.of())
                     .encode();
         } catch (IOException e) {
             throw new CompletionException(e);

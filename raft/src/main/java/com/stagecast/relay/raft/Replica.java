@@ -1,5 +1,7 @@
 package com.stagecast.relay.raft;
 
+import com.stagecast.relay.core.level.Levels;
+import com.stagecast.relay.core.level.TooOldException;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.protocol.env.Env;
@@ -42,10 +44,12 @@ final class Replica {
     private final Semaphore room = new Semaphore(MAX_QUEUED);
     private @Nullable ByteString initialState;
     private volatile boolean closed;
+    private volatile int level = Levels.FIRST;
+    private volatile int unreadableLevel;
     private volatile TermIndex applied = TermIndex.valueOf(0, -1);
 
     /** The state as it was after an entry. */
-    record Capture(TermIndex last, ReplicatedState.Snapshot snapshot) {
+    record Capture(TermIndex last, int level, ReplicatedState.Snapshot snapshot) {
         ByteString state() throws IOException {
             return state(() -> true);
         }
@@ -129,14 +133,20 @@ final class Replica {
     /** Taken before the first change, for an archive that starts from nothing. */
     private ByteString initialState() throws IOException {
         if (initialState == null) {
-            initialState = new Capture(applied, state.snapshot()).state();
+            initialState = new Capture(applied, state.level(), state.snapshot()).state();
         }
         return initialState;
     }
 
     CompletableFuture<Capture> capture() {
         CompletableFuture<Capture> capture = new CompletableFuture<>();
-        env.post(() -> capture.complete(new Capture(applied, state.snapshot())));
+        env.post(() -> {
+            if (unreadableLevel > 0) {
+                capture.completeExceptionally(new IOException("this build is too old for the records"));
+            } else {
+                capture.complete(new Capture(applied, state.level(), state.snapshot()));
+            }
+        });
         return capture;
     }
 
@@ -148,6 +158,28 @@ final class Replica {
     /** On the machine's thread, as is the test. */
     Supplier<ReplicatedState.Testimony> testForLoss() {
         return state.testForLoss();
+    }
+
+    int level() {
+        return level;
+    }
+
+    /** The level at which it has stopped for good, or 0. */
+    int unreadableLevel() {
+        return unreadableLevel;
+    }
+
+    /** Stops it for good unless its build can read records of this level. */
+    boolean admits(int recordsLevel) {
+        if (recordsLevel > state.levels().highest()) {
+            stopAt(recordsLevel);
+        }
+        return unreadableLevel == 0;
+    }
+
+    private void stopAt(int recordsLevel) {
+        unreadableLevel = recordsLevel;
+        close();
     }
 
     long appliedIndex() {
@@ -162,7 +194,10 @@ final class Replica {
                 try {
                     if (!closed) {
                         task.run();
+                        level = state.level();
                     }
+                } catch (TooOldException e) {
+                    stopAt(e.level());
                 } catch (IOException | RuntimeException e) {
                     closed = true;
                     failure.complete(e);

@@ -259,7 +259,12 @@ final class Turnover {
         // It lists no members, so the cluster file decides who they are.
         TermIndex start = TermIndex.valueOf(term, startIn(term));
         Archive records = new Archive(
-                base.group(), Archive.Origin.ofHistory(start.getIndex()), new byte[0], base.state(), entries);
+                base.group(),
+                base.level(),
+                Archive.Origin.ofHistory(start.getIndex()),
+                new byte[0],
+                base.state(),
+                entries);
         draft = files.makeDraft(given.givenMs(), start, records);
         order = null;
     }

@@ -88,6 +88,7 @@ final class Upkeep {
     private void tend(BooleanSupplier wanted) throws IOException, InterruptedException {
         StuckTransfers transfers = engine.stuckTransfers();
         while (wanted.getAsBoolean() && pause(TICK_MS)) {
+            directory.stamp(replica.level());
             transfers.look(TICK_MS);
             engine.stalls.look(engine.log(), engine.info().isLeader());
             List<FollowerInfo> followers = engine.transport.followers();

@@ -74,8 +74,8 @@ class StoredFormatTest {
         assertThatThrownBy(() -> Reseed.restore(root.resolve("new"), registry, backup))
                 .hasMessageContaining("not registry");
 
-        Files.writeString(disk.resolve("format"), Internals.label(6, TestMember.GROUP.name()));
-        assertThatThrownBy(() -> DataDirectory.open(disk, TestMember.GROUP)).hasMessageContaining("format 6");
+        Files.writeString(disk.resolve("format"), Internals.label(7, TestMember.GROUP.name()));
+        assertThatThrownBy(() -> DataDirectory.open(disk, TestMember.GROUP)).hasMessageContaining("format 7");
     }
 
     @Test
@@ -133,7 +133,7 @@ class StoredFormatTest {
     void labelsADirectoryOfFormat1AnewSoThatAnOlderBuildRefusesIt() throws IOException {
         repair();
 
-        assertThat(disk.resolve("format")).hasContent(Internals.label(5, TestMember.GROUP.name()));
+        assertThat(disk.resolve("format")).hasContent(Internals.label(6, TestMember.GROUP.name()));
     }
 
     @Test

@@ -84,6 +84,9 @@ public final class Endpoints {
                     .withDefaults(Map.of("search", "", "offset", 0, "limit", 20)),
             Endpoint.of("GET /v1/cluster", Read.GetCluster.class, ClusterInfo.class),
             Endpoint.of("PUT /v1/cluster", Write.FoundCluster.class, Write.Change.class),
+            Endpoint.of("PUT /v1/cluster/level", Write.RaiseLevel.class, Write.Change.class)
+                    .withFixed("cell", ""),
+            Endpoint.of("PUT /v1/cells/{cell}/level", Write.RaiseLevel.class, Write.Change.class),
             Endpoint.of("PUT /v1/cells/{name}", Write.PutCell.class, Write.Change.class)
                     .withDefaults(Map.of("weight", Cell.DEFAULT_WEIGHT)),
             Endpoint.of("DELETE /v1/cells/{name}", Write.RemoveCell.class, Write.Change.class),

@@ -18,6 +18,7 @@ import com.stagecast.relay.server.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -117,6 +118,33 @@ public final class ClusterCommand {
         for (String name : names) {
             api.run(new Write.FenceBroker(name));
         }
+    }
+
+    @Command(
+            name = "raise-level",
+            description = {
+                "Put a new build's behaviour in force, once every node has it.",
+                "Afterwards no host can go back to a build without that level."
+            })
+    void raiseLevel(
+            @Mixin Api api,
+            @Option(
+                            names = "--cell",
+                            defaultValue = "",
+                            paramLabel = "CELL",
+                            description = "Only what stays inside this cell.")
+                    String cell,
+            @Option(
+                            names = "--level",
+                            paramLabel = "N",
+                            description = "Default: the target_level that 'cluster status' shows.")
+                    Optional<Integer> level)
+            throws IOException {
+        int wanted = level.isPresent()
+                ? level.get()
+                : api.call(new Read.GetCluster()).upgrade().targetLevel();
+        api.run(new Write.RaiseLevel(cell, wanted));
+        api.note("Level " + wanted + " is in force in " + (cell.isEmpty() ? "the whole cluster" : cell) + ".");
     }
 
     @Command(name = "add-node", description = "Add nodes as the cluster file describes them, or update them from it.")

@@ -6,9 +6,11 @@ import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.CellInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.Health;
 import com.stagecast.relay.control.ops.ClusterInfo.NodeInfo;
+import com.stagecast.relay.control.ops.Upgrade;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.level.Fit;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
@@ -87,7 +89,7 @@ class CellCheckTest {
 
     @Test
     void theNodesOfADrainedCellHoldUpNoUpgrade() {
-        CellInfo drained = new CellInfo("east", Health.DOWN, CanaryState.NONE, 100, 1, 0, 0, List.of());
+        CellInfo drained = new CellInfo("east", Health.DOWN, CanaryState.NONE, 1, 100, 1, 0, 0, List.of());
 
         assertThat(check(west(), drained, node("b", Role.BRIDGE, "east", Health.DOWN, ""))
                         .faultsBefore())
@@ -165,7 +167,18 @@ class CellCheckTest {
     }
 
     private static CellCheck check(CellInfo west, CellInfo east, NodeInfo... nodes) {
-        return new CellCheck(new ClusterInfo(1, "", 1, 0, 0, List.of(west, east), List.of(), List.of(nodes)), "west");
+        return new CellCheck(
+                new ClusterInfo(
+                        1,
+                        "",
+                        1,
+                        0,
+                        0,
+                        new Upgrade(1, 1, Upgrade.Step.NONE, List.of(), ""),
+                        List.of(west, east),
+                        List.of(),
+                        List.of(nodes)),
+                "west");
     }
 
     private static CellInfo west() {
@@ -177,7 +190,7 @@ class CellCheckTest {
     }
 
     private static CellInfo cell(String name, CanaryState canary, int listeners, int seats) {
-        return new CellInfo(name, Health.UP, canary, 100, 0, listeners, seats, List.of());
+        return new CellInfo(name, Health.UP, canary, 1, 100, 0, listeners, seats, List.of());
     }
 
     private static NodeInfo server(String name, Health health, String build, long drainByMs, Vitals vitals) {
@@ -185,6 +198,9 @@ class CellCheckTest {
                 name,
                 health,
                 build,
+                1,
+                1,
+                Fit.FITS,
                 List.of(Role.VOICE),
                 "west",
                 Lane.A,
@@ -202,7 +218,25 @@ class CellCheckTest {
 
     private static NodeInfo node(String name, Role role, String cell, Health health, String trouble) {
         return new NodeInfo(
-                name, health, "", List.of(role), cell, Lane.A, false, "", name, "", 0, 0, WELL, 0, false, trouble);
+                name,
+                health,
+                "",
+                1,
+                1,
+                Fit.FITS,
+                List.of(role),
+                cell,
+                Lane.A,
+                false,
+                "",
+                name,
+                "",
+                0,
+                0,
+                WELL,
+                0,
+                false,
+                trouble);
     }
 
     private static Vitals vitals(int onAir, long reports, long poorReports) {

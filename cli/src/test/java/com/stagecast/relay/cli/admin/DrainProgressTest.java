@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.Health;
+import com.stagecast.relay.control.ops.Upgrade;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.level.Fit;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
@@ -31,7 +33,8 @@ class DrainProgressTest {
                 0,
                 0,
                 0,
-                List.of(new ClusterInfo.CellInfo("west", cell, CanaryState.NONE, 100, 0, 0, 20, List.of())),
+                new Upgrade(1, 1, Upgrade.Step.NONE, List.of(), ""),
+                List.of(new ClusterInfo.CellInfo("west", cell, CanaryState.NONE, 1, 100, 0, 0, 20, List.of())),
                 List.of(),
                 List.of(server("first", first), server("second", Health.UP)));
 
@@ -43,6 +46,9 @@ class DrainProgressTest {
                 name,
                 health,
                 "",
+                1,
+                1,
+                Fit.FITS,
                 List.of(Role.VOICE),
                 "west",
                 Lane.A,

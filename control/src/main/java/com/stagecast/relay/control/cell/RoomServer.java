@@ -68,7 +68,7 @@ public final class RoomServer implements Machine, CellRecords {
         cell = context.self().cell();
         mesh = new Mesh(context, Role.DIRECTORY);
         uplink = Uplink.serve(context, mesh, this);
-        directory = new Directory(this::testimony);
+        directory = new Directory(context.levels(), this::testimony);
         log = opener.open(directory);
         committer = new Committer(env, log);
         lookout = new Lookout(context, mesh, server -> era == null ? null : era.table.lease(server));
@@ -77,6 +77,7 @@ public final class RoomServer implements Machine, CellRecords {
         mesh.on(Topic.COUNTS, this::onCounts);
         mesh.histories().claim(log::historyStart);
         mesh.tellWhetherInGroup(log::isInGroup);
+        mesh.levels().govern(log, directory);
         mesh.on(Topic.FOUNDING, (from, in) -> {
             if (from.role() == Role.REGISTRY) {
                 log.letFound(in.varint());
@@ -95,6 +96,9 @@ public final class RoomServer implements Machine, CellRecords {
 
     @Override
     public long onTick() {
+        if (mesh.levels().standsAside()) {
+            return mesh.onTick();
+        }
         long now = env.nowNs();
         if (ownEra() == null && log.isLeader() && !isBeginningEra) {
             beginEra();
@@ -105,6 +109,9 @@ public final class RoomServer implements Machine, CellRecords {
                 mesh.links(Role.REGISTRY).forEach(member -> member.send(new Writer().choice(Topic.FOUNDING)));
             }
 
+            if (ownEra() != null && log.isLeader()) {
+                followLevel();
+            }
             lookout.onRound();
             if (era != null) {
                 era.onRound(log.isLeader(), isCurrent(), now);
@@ -229,6 +236,16 @@ public final class RoomServer implements Machine, CellRecords {
             era = null;
         }
         return era;
+    }
+
+    /** The catalog may name a level that this build lacks, while a restored one is on its way. */
+    private void followLevel() {
+        int level = catalog().level(cell);
+        if (level > directory.level()
+                && level <= context.levels().highest()
+                && catalog().hasCaughtUp()) {
+            committer.submitAtOnce(new Command.RaiseLevel(level), _ -> {});
+        }
     }
 
     private void beginEra() {

@@ -24,6 +24,9 @@ public sealed interface Command {
     /** Changes nothing. What is read once it has been applied is not stale. */
     record Read() implements Command {}
 
+    /** Follows the catalog's level for the cell. A command of a level may be logged once {@link Directory#hasLevel} says so. */
+    record RaiseLevel(int level) implements Command {}
+
     /** Starts an entry, for commands to be written to. */
     static Writer newEntry() {
         return new Writer().u8(Directory.FORMAT);
@@ -37,6 +40,7 @@ public sealed interface Command {
             case EndRooms(List<Long> rooms) -> out.u8(4).list(rooms, Writer::varint);
             case BeginEra(long era) -> out.u8(5).varint(era);
             case Read() -> out.u8(6);
+            case RaiseLevel(int level) -> out.u8(7).varint(level);
         };
     }
 
@@ -48,6 +52,7 @@ public sealed interface Command {
             case 4 -> new EndRooms(in.list(Reader::varint));
             case 5 -> new BeginEra(in.varint());
             case 6 -> new Read();
+            case 7 -> new RaiseLevel(in.count());
             case 240 -> { // Release 0.5.0 kept shares of rooms' caps here.
                 in.list(share -> List.of(share.varint(), share.varint()));
                 yield new Read();

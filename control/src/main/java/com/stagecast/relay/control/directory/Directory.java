@@ -3,6 +3,7 @@ package com.stagecast.relay.control.directory;
 import com.stagecast.relay.core.catalog.Weight;
 import com.stagecast.relay.core.directory.Generations;
 import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.core.log.TaggedSnapshot;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  * room, each assignment in that room covers all the {@link Generations} of its device, so further rejoins commit nothing.
  */
 public final class Directory implements ReplicatedState {
-    /** The version of the log's entries and of snapshots. */
+    /** The version of the log's entries. */
     static final int FORMAT = 3;
 
     private static final int ASSIGNED_TABLE = 1;
@@ -43,14 +44,17 @@ public final class Directory implements ReplicatedState {
 
     private final Set<Long> roomsWithRejoins = new TreeSet<>();
     private final Supplier<Testimony> ofServers;
+    private final Levels levels;
+    private int level = Levels.FIRST;
     private long era;
 
     public Directory() {
-        this(() -> Testimony.WHOLE);
+        this(Levels.OWN, () -> Testimony.WHOLE);
     }
 
     /** @param ofServers whether the cell's voice servers have all their seats on record here */
-    public Directory(Supplier<Testimony> ofServers) {
+    public Directory(Levels levels, Supplier<Testimony> ofServers) {
+        this.levels = levels;
         this.ofServers = ofServers;
     }
 
@@ -107,6 +111,21 @@ public final class Directory implements ReplicatedState {
     }
 
     @Override
+    public int level() {
+        return level;
+    }
+
+    @Override
+    public Levels levels() {
+        return levels;
+    }
+
+    /** Whether this log may hold a level's commands. */
+    public boolean hasLevel(int wanted) {
+        return level >= wanted;
+    }
+
+    @Override
     public byte[] apply(byte[] entry) {
         Reader in = new Reader(entry);
         if (isOldFormat(in.u8())) {
@@ -133,7 +152,8 @@ public final class Directory implements ReplicatedState {
 
     @Override
     public Snapshot snapshot() {
-        return Snapshot.inTurn(List.of(Snapshot.of(out -> out.u8(FORMAT)), tables().take()));
+        int format = TaggedSnapshot.formatOf(level);
+        return Snapshot.inTurn(List.of(Snapshot.of(out -> out.u8(format)), tables().take()));
     }
 
     @Override
@@ -144,7 +164,10 @@ public final class Directory implements ReplicatedState {
     @Override
     public void restore(InputStream stream) throws IOException {
         try {
-            if (isOldFormat(stream.read())) {
+            int format = stream.read();
+            level = Math.max(Levels.FIRST, TaggedSnapshot.levelOf(format));
+            levels.requireReadable(level);
+            if (level == Levels.FIRST && isOldFormat(format)) {
                 List<Seat.At> seats = OldRecords.readSnapshot(new Reader(stream.readAllBytes()));
                 tables().restoreFrom(_ -> {});
                 inherited.replaceAll(seats);
@@ -185,6 +208,10 @@ public final class Directory implements ReplicatedState {
             case Command.EndRooms(List<Long> rooms) -> rooms.forEach(this::endRoom);
             case Command.BeginEra(long begun) -> era = begun;
             case Command.Read() -> {}
+            case Command.RaiseLevel(int raised) -> {
+                levels.requireReadable(raised);
+                level = Math.max(level, raised);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.ops;
 import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.level.Fit;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
@@ -19,6 +20,7 @@ public record ClusterInfo(
         int rooms,
         int barriers,
         long drainRevision,
+        Upgrade upgrade,
         List<CellInfo> cells,
         List<SlotInfo> slots,
         List<NodeInfo> nodes) {
@@ -41,6 +43,7 @@ public record ClusterInfo(
             String name,
             Health health,
             CanaryState canary,
+            int level,
             int weight,
             long drainByMs,
             long listeners,
@@ -51,13 +54,16 @@ public record ClusterInfo(
     public record SlotInfo(int id, Lane lane, String broker, long epoch, String deposed, int rooms, Tier tier) {}
 
     /**
-     * {@code listeners} and {@code vitals} are current only for a voice server that is up in a cell that is not down, and otherwise old or zero. {@code build} is empty unless it is heard.
+     * {@code listeners} and {@code vitals} are current only for a voice server that is up in a cell that is not down, and otherwise old or zero. {@code build} is empty, and its levels are 0, unless it is heard.
      * {@code trouble} says why one more restart would cost audio at a bridge, a voice server or a recorder, or is empty.
      */
     public record NodeInfo(
             String name,
             Health health,
             String build,
+            int lowestLevel,
+            int highestLevel,
+            Fit fit,
             List<Role> roles,
             String cell,
             Lane lane,

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.core.catalog.Stage;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
 import java.net.URI;
@@ -150,6 +151,10 @@ public final class RequestChecks {
                 new Write.CancelDrain(w.target(), target(w.target(), w.name()), revision(w.expectedRevision()));
             case Write.PutWebhook w -> new Write.PutWebhook(webhook(w.name()), url(w.url()));
             case Write.FoundCluster w -> w;
+            case Write.RaiseLevel w -> {
+                require(w.level() >= Levels.FIRST, "levels start at " + Levels.FIRST);
+                yield new Write.RaiseLevel(w.cell().isEmpty() ? "" : Names.cell(w.cell()), w.level());
+            }
             case Write.FenceBroker w -> new Write.FenceBroker(Names.node(w.name()));
             case Write.RetireTokenKey w -> {
                 require(

@@ -188,6 +188,13 @@ public sealed interface Write<A> extends Request<A> {
     /** Has every node refuse the token key with this thumbprint (RFC 7638) for good, whatever its key set says. */
     record RetireTokenKey(String thumbprint) implements Write<Change> {}
 
+    /**
+     * Puts a level in force, if every node that it concerns has it. No build without it runs there afterwards.
+     *
+     * @param cell empty for the whole cluster
+     */
+    record RaiseLevel(String cell, int level) implements Write<Change> {}
+
     /** What can be drained. */
     enum Target {
         NODE,

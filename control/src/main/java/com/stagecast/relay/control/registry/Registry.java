@@ -48,6 +48,7 @@ import com.stagecast.relay.control.registry.reports.Outbox;
 import com.stagecast.relay.control.registry.reports.Reads;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Result;
+import com.stagecast.relay.control.registry.upgrade.Raises;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
 import com.stagecast.relay.control.registry.watch.CellSurvey;
 import com.stagecast.relay.control.registry.watch.Rolls;
@@ -110,6 +111,7 @@ public final class Registry implements Machine, Operations {
     private final EmptyRooms emptyRooms;
     private final CellSurvey survey;
     private final Rolls rolls;
+    private final Raises raises;
     private final Diagnoses diagnoses;
     private final Reads reads;
     private final Stewardship stewardship;
@@ -133,6 +135,7 @@ public final class Registry implements Machine, Operations {
         log = opener.open(state);
         mesh.tellWhetherInGroup(log::isInGroup);
         mesh.tellWhetherLeads(log::isLeader);
+        mesh.levels().govern(log, state);
         lineage = new Lineage(context, mesh);
         restoreWatch = new RestoreWatch(mesh, state.restoreBarrier());
         rolls = new Rolls(env, mesh, state.speakers());
@@ -161,6 +164,7 @@ public final class Registry implements Machine, Operations {
         admissions = new Admissions(env, mesh, spread);
         toLeader = new ToLeader(context, mesh, state, log, lineage, proposer, admissions, this::onOverload);
         survey = new CellSurvey(env, mesh, rolls::mayBeFed);
+        raises = new Raises(context, mesh, survey);
         Judge judge = new Judge(env, mesh, state, survey, voters, rolls, franchise, warden);
         keys = new KeyBudget(
                 env,
@@ -272,12 +276,18 @@ public final class Registry implements Machine, Operations {
             if (log.isInDoubt()) {
                 throw new RefusedException(Problem.UNAVAILABLE, ToLeader.IN_DOUBT);
             }
+            if (mesh.levels().standsAside()) {
+                throw new RefusedException(
+                        Problem.UNAVAILABLE,
+                        "this member of the registry " + mesh.levels().trouble());
+            }
             switch (RequestChecks.checked(requestId, request)) {
                 case Write.FoundCluster _
                 when state.isBlank() && lineage.isBehind() && (log.isLeader() || log.lacksFounder()) ->
                     throw new RefusedException(
                             Problem.CONFLICT,
                             "this cluster is not new: its nodes have had a catalog. If the registry has lost it, use `stagecast records restore`");
+                case Write.RaiseLevel raise -> calls.write(requestId, raise, raises.inquiryInto(raise), answer);
                 case Write<?> write -> writes.write(requestId, write, answer);
                 case Read<?> read -> calls.catchUp(caughtUp -> read(read, takenNs, caughtUp, answer));
             }
@@ -298,6 +308,8 @@ public final class Registry implements Machine, Operations {
         long now = env.nowNs();
         if (log.isInDoubt()) {
             return tickInDoubt(now);
+        } else if (mesh.levels().standsAside()) {
+            return Math.min(mesh.onTick(), tickInDoubt(now));
         }
         lineage.onTick(now, log.isLeader() || log.lacksFounder());
         String trouble = lineage.trouble();
@@ -317,6 +329,7 @@ public final class Registry implements Machine, Operations {
         stewardship.handOverIfTooSlow(now);
         next = Math.min(next, Math.min(enrolment.onTick(now), checkpoints.onTick(now)));
         next = Math.min(next, reads.onTick(now));
+        next = Math.min(next, raises.onTick(now));
         next = Math.min(next, survey.onTick(now));
         next = Math.min(next, turnout.onTick(now, emptyRooms.awaitsProof(now)));
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));

@@ -178,7 +178,8 @@ final class ToLeader implements Calls.Leader {
         if (log.lacksFounder()) {
             log.letFound(0);
         } else if (log.isLeader()) {
-            log.submit(Command.toLogEntry(FirstCatalog.commands(context.seeds(), env.wallMs())), _ -> {});
+            int level = Math.max(context.levels().lowest(), mesh.levels().highestInCommon());
+            log.submit(Command.toLogEntry(FirstCatalog.commands(context.seeds(), env.wallMs(), level)), _ -> {});
         }
     }
 

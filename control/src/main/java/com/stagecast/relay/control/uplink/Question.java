@@ -2,6 +2,7 @@ package com.stagecast.relay.control.uplink;
 
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.level.NodeBuild;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.core.quality.QualitySum;
 import com.stagecast.relay.protocol.listen.QualityReport;
@@ -137,16 +138,17 @@ public sealed interface Question<R> {
     }
 
     /** Which build each voice server and bridge runs, by its name. */
-    record Builds() implements Question<Map<String, String>> {
+    record Builds() implements Question<Map<String, NodeBuild>> {
         @Override
-        public void writeReply(Writer out, Map<String, String> reply) {
-            out.list(reply.entrySet(), (w, each) -> w.text(each.getKey()).text(each.getValue()));
+        public void writeReply(Writer out, Map<String, NodeBuild> reply) {
+            out.list(reply.entrySet(), (w, each) -> each.getValue().write(w.text(each.getKey())));
         }
 
         @Override
-        public Map<String, String> readReply(Reader in) {
-            Map<String, String> builds = new TreeMap<>();
-            in.list(r -> Map.entry(r.text(), r.text())).forEach(each -> builds.put(each.getKey(), each.getValue()));
+        public Map<String, NodeBuild> readReply(Reader in) {
+            Map<String, NodeBuild> builds = new TreeMap<>();
+            in.list(r -> Map.entry(r.text(), NodeBuild.read(r)))
+                    .forEach(each -> builds.put(each.getKey(), each.getValue()));
             return builds;
         }
     }

@@ -4,6 +4,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.fence.RoomServerList;
+import com.stagecast.relay.core.level.NodeBuild;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
@@ -201,8 +202,8 @@ public final class Uplink {
                 .toList();
     }
 
-    private Map<String, String> builds() {
-        Map<String, String> builds = new TreeMap<>();
+    private Map<String, NodeBuild> builds() {
+        Map<String, NodeBuild> builds = new TreeMap<>();
         for (Role role : List.of(Role.VOICE, Role.BRIDGE)) {
             mesh.links(role).forEach(link -> builds.put(link.node(), link.build()));
         }

@@ -3,8 +3,10 @@ package com.stagecast.relay.control.directory;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.level.TooOldException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -132,8 +134,10 @@ class DirectoryTest {
     @Test
     void refusesAFormatThatItDoesNotKnow() {
         assertThatIOException()
-                .isThrownBy(() -> directory.restore(new ByteArrayInputStream(new byte[] {4})))
-                .withMessageContaining("format 4");
+                .isThrownBy(() -> directory.restore(new ByteArrayInputStream(new byte[] {0})))
+                .withMessageContaining("format 0");
+        assertThatThrownBy(() -> directory.restore(new ByteArrayInputStream(new byte[] {40})))
+                .isInstanceOf(TooOldException.class);
     }
 
     @Test

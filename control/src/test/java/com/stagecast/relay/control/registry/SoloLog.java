@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.FirstCatalog;
 import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.protocol.env.Env;
@@ -14,7 +15,7 @@ record SoloLog(Env env, ReplicatedState state) implements ReplicatedLog {
     SoloLog {
         if (state instanceof RegistryState registry) {
             List<Command> founding =
-                    FirstCatalog.commands(List.copyOf(registry.catalog().nodes()), env.wallMs());
+                    FirstCatalog.commands(List.copyOf(registry.catalog().nodes()), env.wallMs(), Levels.OWN.highest());
             env.post(() -> registry.apply(Command.toLogEntry(founding)));
         }
     }

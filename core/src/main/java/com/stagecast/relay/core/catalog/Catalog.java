@@ -1,5 +1,6 @@
 package com.stagecast.relay.core.catalog;
 
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
@@ -16,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,9 @@ public final class Catalog {
     private final Map<Role, List<Node>> nodesByRole = new EnumMap<>(Role.class);
 
     private final Map<Role, Map<String, List<Node>>> nodesByCell = new EnumMap<>(Role.class);
+    /** Replaced as a whole, so that any thread may ask. */
+    private volatile NavigableMap<String, Level> levels = new TreeMap<>();
+
     private RoomTable rooms = new RoomTable.Builder().build();
     private long version;
     private long heardOfVersion;
@@ -56,6 +61,31 @@ public final class Catalog {
 
     public long version() {
         return version;
+    }
+
+    /** Whether a level is in force everywhere. Any thread may ask. */
+    public boolean hasLevel(int level) {
+        return level(Level.CLUSTER) >= level;
+    }
+
+    /** Whether a level is in force for what stays inside a cell. Any thread may ask. */
+    public boolean hasLevel(String cell, int level) {
+        return level(cell) >= level;
+    }
+
+    /** The level in force in a cell, or in {@link Level#CLUSTER}. */
+    public int level(String cell) {
+        Map<String, Level> all = levels;
+        return Math.max(numberOf(all.get(Level.CLUSTER)), numberOf(all.get(cell)));
+    }
+
+    private static int numberOf(@Nullable Level level) {
+        return level == null ? Levels.FIRST : level.number();
+    }
+
+    /** Those that have been raised, the cluster's first. */
+    public Collection<Level> levels() {
+        return Collections.unmodifiableCollection(levels.values());
     }
 
     /** The {@link Weight} of all its records. */
@@ -125,14 +155,22 @@ public final class Catalog {
         weight = 0;
         retiredTokenKeys = 0;
         rooms = records.rooms.copy();
-        records.others.forEach(this::put);
+        NavigableMap<String, Level> restored = new TreeMap<>();
+        for (Entry entry : records.others) {
+            if (entry instanceof Level level) {
+                restored.put(level.cell(), level);
+            } else {
+                put(entry);
+            }
+        }
+        levels = restored;
         version = newVersion;
     }
 
     /** A copy of every record. */
     public Records entries() {
         List<Entry> others = new ArrayList<>();
-        List.of(nodes, cells, slots, removedParticipants, denials, recordings)
+        List.of(levels, nodes, cells, slots, removedParticipants, denials, recordings)
                 .forEach(each -> others.addAll(each.values()));
         others.removeIf(entry -> entry instanceof Node node && unlisted.contains(node.name()));
         return new Records(others, rooms.copy());
@@ -344,8 +382,15 @@ public final class Catalog {
                         denial.kind() == Denial.Kind.TOKEN_KEY && !denials.containsKey(denial.key()) ? 1 : 0;
                 put(denials, denial.key(), denial);
             }
+            case Level level -> changeLevels(all -> all.put(level.cell(), level));
             case Entry.Removal removal -> remove(removal);
         }
+    }
+
+    private void changeLevels(Consumer<Map<String, Level>> change) {
+        NavigableMap<String, Level> changed = new TreeMap<>(levels);
+        change.accept(changed);
+        levels = changed;
     }
 
     private void onNodesChanged() {
@@ -365,6 +410,7 @@ public final class Catalog {
             }
             case CELL -> {
                 weight -= Weight.of(cells.remove(removal.key()));
+                changeLevels(all -> all.remove(removal.key()));
                 voters.clear();
             }
             case RECORDING -> weight -= Weight.of(recordings.remove(Long.valueOf(removal.key())));

@@ -7,7 +7,8 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 
 /** One step in the {@link Catalog}'s history: a record that is put in place of its namesake, or one that is removed. */
-public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant, Denial, Recording, Entry.Removal {
+public sealed interface Entry
+        permits Node, Cell, Slot, Room, RemovedParticipant, Denial, Recording, Level, Entry.Removal {
     /** Takes a record away. The key is the name of a node, cell or room, the id of a recording, or {@link RemovedParticipant#key()}. */
     record Removal(Kind kind, String key) implements Entry {
         /** The records that can be removed. */
@@ -47,6 +48,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case RemovedParticipant removed -> removed.write(out.u8(5));
             case Denial denial -> Denial.write(out.u8(30), denial);
             case Recording recording -> recording.write(out.u8(150));
+            case Level level -> out.u8(7).text(level.cell()).varint(level.number());
             case Removal removal -> out.u8(6).choice(removal.kind()).text(removal.key());
         }
     }
@@ -118,6 +120,7 @@ public sealed interface Entry permits Node, Cell, Slot, Room, RemovedParticipant
             case 40 -> readRoom(in.u8(), in).with(Tier.MAIN);
             case 5 -> RemovedParticipant.read(in);
             case 6 -> new Removal(in.choice(Removal.Kind.values()), in.text());
+            case 7 -> new Level(in.text(), in.count());
             case 21 -> Cell.readWithSeconds(in);
             case 27 -> Cell.readWithHistory(in);
             case 30 -> Denial.read(in);

@@ -70,6 +70,14 @@ public interface ReplicatedLog {
     /** Tells an operator who asks for this member's state why its machine cannot serve. The empty text takes that back. */
     default void report(String trouble) {}
 
+    /** Takes this member out of its group while its node is too old or too new, or puts it back. */
+    default void standAside(boolean isAside) {}
+
+    /** The level at which this member has stopped for good because its build lacks it, or 0. */
+    default int unreadableLevel() {
+        return 0;
+    }
+
     default Fellows fellows() {
         return Fellows.NONE;
     }

@@ -1,5 +1,7 @@
 package com.stagecast.relay.core.log;
 
+import com.stagecast.relay.core.level.Levels;
+import com.stagecast.relay.core.level.TooOldException;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,7 +33,18 @@ public interface ReplicatedState {
         }
     }
 
+    /** @throws TooOldException as {@link #restore} does, when the state reaches a level that its build lacks */
     byte[] apply(byte[] command);
+
+    /** The level of its snapshots, and of the commands that may follow. */
+    default int level() {
+        return Levels.FIRST;
+    }
+
+    /** Those of its build. */
+    default Levels levels() {
+        return Levels.OWN;
+    }
 
     Snapshot snapshot();
 

@@ -24,6 +24,7 @@ public final class TaggedSnapshot {
 
     private final Map<Integer, Table<?>> tables = new LinkedHashMap<>();
     private final Set<Integer> restoredLast = new TreeSet<>();
+    private final List<Table<?>> notYet = new ArrayList<>();
 
     /** Takes the rows of a stored state. */
     public interface Rows {
@@ -41,6 +42,19 @@ public final class TaggedSnapshot {
             throw new IllegalArgumentException("two tables have the tag " + tag);
         }
         return this;
+    }
+
+    /**
+     * For a table that a level has added. Below that level it is in no snapshot and no summary, which the build before could not read or match.
+     *
+     * @param inForce the state's level, or on a restore the snapshot's
+     */
+    public TaggedSnapshot since(int level, int inForce, int tag, Table<?> table) {
+        if (inForce < level) {
+            notYet.add(table);
+            return this;
+        }
+        return with(tag, table);
     }
 
     /** For a table that needs some which are stored after it. */
@@ -115,6 +129,15 @@ public final class TaggedSnapshot {
         });
     }
 
+    /** The byte that a state writes ahead of its rows. Formats 1 and 2 had no tables. */
+    public static int formatOf(int level) {
+        return level + 2;
+    }
+
+    public static int levelOf(int format) {
+        return format - 2;
+    }
+
     private static Reader peek(InputStream in) throws IOException {
         in.mark(MAX_HEAD_BYTES);
         Reader head = new Reader(in.readNBytes(MAX_HEAD_BYTES));
@@ -135,6 +158,7 @@ public final class TaggedSnapshot {
             table.add(row);
         });
         loading.values().forEach(Loading::finish);
+        notYet.forEach(table -> table.replace().accept(List.of()));
     }
 
     private record Loading<T>(Table<T> table, List<T> rows) {

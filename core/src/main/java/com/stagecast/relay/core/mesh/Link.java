@@ -1,12 +1,11 @@
 package com.stagecast.relay.core.mesh;
 
 import com.stagecast.relay.core.Allowance;
-import com.stagecast.relay.core.Build;
+import com.stagecast.relay.core.level.NodeBuild;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.time.WallCredit;
-import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Steering;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -25,7 +24,7 @@ public final class Link {
     public static final int BULK_THREADS = 9;
 
     static final long PING_INTERVAL_NS = 200 * Timing.MS;
-    static final long DOWN_AFTER_NS = 3 * PING_INTERVAL_NS + 100 * Timing.MS;
+    public static final long DOWN_AFTER_NS = 3 * PING_INTERVAL_NS + 100 * Timing.MS;
 
     /**
      * What a link from a cell may bring to a broker or the registry. A bridge with 10,000 rooms sends under 100 messages
@@ -63,6 +62,9 @@ public final class Link {
 
     boolean leads;
     boolean isListening;
+    LevelCheck.InForce inForce = LevelCheck.InForce.UNKNOWN;
+    int highestInCell = Integer.MAX_VALUE;
+    int recordsLevel;
 
     private DenyListReport denials = new DenyListReport();
     private FeedState feed;
@@ -76,7 +78,11 @@ public final class Link {
     private boolean hasPingedSinceBreak;
     private boolean isInStep;
     private Currency.Touch touch = Currency.Touch.NONE;
-    private String build = "";
+    private NodeBuild build = NodeBuild.UNKNOWN;
+    private boolean isOwnEndAside;
+    /** It outlives a session, so that a node which stands aside is not up until its next ping. */
+    private boolean isOtherEndAside;
+
     private int sessions;
 
     Link(Env env, String node, Role role, String cell, boolean dialed) {
@@ -115,8 +121,25 @@ public final class Link {
         return answers;
     }
 
-    /** How long ago anything last arrived, or {@code Long.MAX_VALUE} if nothing has. */
+    /** How long ago anything last arrived, or {@code Long.MAX_VALUE} if nothing has, or either end {@linkplain LevelCheck stands aside}. */
     public long silentNs() {
+        return carriesOnlyPings() ? Long.MAX_VALUE : unheardNs();
+    }
+
+    boolean carriesOnlyPings() {
+        return isOwnEndAside || isOtherEndAside;
+    }
+
+    void setOwnEndAside(boolean isAside) {
+        isOwnEndAside = isAside;
+    }
+
+    /** Whether pings arrive, even if it is not up. */
+    boolean isHeard() {
+        return unheardNs() < DOWN_AFTER_NS;
+    }
+
+    long unheardNs() {
         return session == null ? Long.MAX_VALUE : env.nowNs() - heardNs;
     }
 
@@ -195,13 +218,19 @@ public final class Link {
         rememberedVersion = version;
     }
 
-    /** The build that the other end says it runs, or the empty text while it is down. */
-    public String build() {
-        return isUp() ? build : "";
+    /** The build that the other end says it runs, while it is heard. */
+    public NodeBuild build() {
+        return isHeard() ? build : NodeBuild.UNKNOWN;
     }
 
     /** Sends a message that starts with its {@link Topic}. Before the first session it goes nowhere. */
     public void send(Writer message) {
+        if (!carriesOnlyPings()) {
+            sendPing(message);
+        }
+    }
+
+    void sendPing(Writer message) {
         if (session != null) {
             session.send(env, message);
         }
@@ -326,6 +355,8 @@ public final class Link {
         rememberedVersion = UNCLAIMED;
         heardOfVersion = 0;
         caughtUp = false;
+        build = NodeBuild.UNKNOWN;
+        inForce = LevelCheck.InForce.UNKNOWN;
         touch = Currency.Touch.NONE;
         sessions++;
         onBreak();
@@ -353,11 +384,9 @@ public final class Link {
         isInStep |= hasPingedSinceBreak && version >= newestVersion();
     }
 
-    void runs(String version) {
-        if (version.length() > Build.MAX_VERSION_LENGTH) {
-            throw new MalformedException("a build's version is too long");
-        }
-        build = version;
+    void runs(NodeBuild claim) {
+        build = claim;
+        isOtherEndAside = claim.fit().standsAside();
     }
 
     /** A message may name any version that its sender has, as a probe names 0. */

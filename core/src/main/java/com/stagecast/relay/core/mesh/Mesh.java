@@ -1,11 +1,11 @@
 package com.stagecast.relay.core.mesh;
 
-import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.NodeGauges;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Joined;
+import com.stagecast.relay.core.catalog.Level;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -70,6 +70,7 @@ public final class Mesh implements Machine {
     private final WallClocks wallClocks;
     private final Histories histories;
     private final Hearing hearing;
+    private final LevelCheck levels;
     private final boolean judgesSilence;
     private final NodeGauges unreachable;
     private final Set<Role> dialedRoles = EnumSet.complementOf(EnumSet.of(Role.VOICE));
@@ -86,6 +87,7 @@ public final class Mesh implements Machine {
     private boolean saidCaughtUp;
     private boolean saidBehind;
     private boolean saidLeads;
+    private boolean saidAside;
     private long pingAtNs;
     private long rounds;
     private long leavesByMs;
@@ -112,7 +114,11 @@ public final class Mesh implements Machine {
         wallClocks = new WallClocks(env, context.self(), links.values());
         clock = new ClusterClock(env, context.self().name(), role, feed.catalog());
         histories = new Histories(role, feed.catalog());
+        levels = new LevelCheck(context, role, feed.catalog(), links.values());
         feed.watch(change -> {
+            if (change.entry() == null || change.entry() instanceof Level) {
+                levels.review();
+            }
             if (change.touchesNodes()) {
                 nodesChanged = true;
                 histories.review();
@@ -145,6 +151,10 @@ public final class Mesh implements Machine {
 
     public ClusterClock clock() {
         return clock;
+    }
+
+    public LevelCheck levels() {
+        return levels;
     }
 
     public Histories histories() {
@@ -273,12 +283,14 @@ public final class Mesh implements Machine {
         if (judgesSilence) {
             hearing.onTick(now);
         }
+        levels.onTick();
         long next = feed.onTick(now);
         boolean fellBehind = role == Role.BRIDGE && !saidBehind && feed.isOverdue();
         boolean tookTheLead = !saidLeads && leads.getAsBoolean();
         if (nodesChanged
                 || now >= pingAtNs
                 || tookTheLead
+                || saidAside != levels.standsAside()
                 || saidCaughtUp != catalog().hasCaughtUp()
                 || fellBehind) {
             tendLinks(now);
@@ -333,7 +345,7 @@ public final class Mesh implements Machine {
         Topic topic = message.choice(TOPICS);
         if (link.isDisplaced(session.id())) {
             Credential first = Objects.requireNonNull(link.displacedCredential());
-            if (topic != Topic.PING || link.silentNs() < TAKE_BACK_AFTER_NS || !vetting.isTrusted(first)) {
+            if (topic != Topic.PING || link.unheardNs() < TAKE_BACK_AFTER_NS || !vetting.isTrusted(first)) {
                 env.counters().dropped("unknown_session").increment();
                 return;
             }
@@ -341,6 +353,10 @@ public final class Mesh implements Machine {
             start(link, session, first);
         }
         link.heard();
+        if (topic != Topic.PING && link.carriesOnlyPings()) {
+            env.counters().dropped("standing_aside").increment();
+            return;
+        }
         if ((topic == Topic.DIRECTORY || topic == Topic.CELL || topic == Topic.COUNTS) && histories.isReplaced(link)) {
             env.counters().dropped("replaced_directory").increment();
             return;
@@ -372,7 +388,9 @@ public final class Mesh implements Machine {
 
     private Link add(Peer peer, String cell) {
         linksByRole.remove(peer.role());
-        return links.computeIfAbsent(peer, _ -> new Link(env, peer.node(), peer.role(), cell, peer.dialed()));
+        Link link = links.computeIfAbsent(peer, _ -> new Link(env, peer.node(), peer.role(), cell, peer.dialed()));
+        link.setOwnEndAside(levels.standsAside());
+        return link;
     }
 
     private void start(Link link, Session session, Credential credential) {
@@ -392,6 +410,8 @@ public final class Mesh implements Machine {
         saidCaughtUp = catalog().hasCaughtUp();
         saidBehind = feed.isOverdue();
         saidLeads = leads.getAsBoolean();
+        levels.review();
+        saidAside = levels.standsAside();
         handshakes.expire();
         clock.settle();
         wallClocks.review();
@@ -409,7 +429,7 @@ public final class Mesh implements Machine {
             }
         }
         calls.values()
-                .removeIf(call -> (call.link().isUp() && call.dialer().session() == null)
+                .removeIf(call -> (call.link().isHeard() && call.dialer().session() == null)
                         || now - call.dialer().startedNs() > DIAL_FOR_NS);
         for (Link link : new ArrayList<>(links.values())) {
             if (!vetting.passes(link)) {
@@ -419,7 +439,7 @@ public final class Mesh implements Machine {
             Node node = peers.get(link.node());
             if (link.isDialed()
                     ? node == null
-                    : (link.silentNs() > FORGET_AFTER_NS || Joined.hasLapsed(catalog(), link.node(), link.cell()))) {
+                    : (link.unheardNs() > FORGET_AFTER_NS || Joined.hasLapsed(catalog(), link.node(), link.cell()))) {
                 drop(link);
                 continue;
             }
@@ -430,7 +450,7 @@ public final class Mesh implements Machine {
                 vetting.vouchForBridges(link, catalog());
             }
             // The old session stays meanwhile, since a node that was only paused answers on it at once.
-            if (node != null && link.isDialed() && !link.isUp()) {
+            if (node != null && link.isDialed() && !link.isHeard()) {
                 dial(link, node);
                 sought.stream()
                         .filter(member ->
@@ -451,7 +471,7 @@ public final class Mesh implements Machine {
                         .filter(link -> link.isUp() && Topology.follows(role, link.role()))
                         .count());
         unreachable.set(links.values().stream()
-                .filter(link -> link.role() != Role.VOICE && link.isDialed() && !link.isUp())
+                .filter(link -> link.role() != Role.VOICE && link.isDialed() && !link.isHeard())
                 .map(Link::node)
                 .toList());
     }
@@ -549,11 +569,13 @@ public final class Mesh implements Machine {
 
     /** Only a bridge says what it lacks: a voice server has no other source, and hearsay must not go round in a circle. */
     private void ping(Link link, long askedNs) {
-        out.clear()
-                .choice(Topic.PING)
-                .varint(askedNs)
+        levels.writeHead(link, out.clear().choice(Topic.PING));
+        if (levels.standsAside()) {
+            link.sendPing(out);
+            return;
+        }
+        out.varint(askedNs)
                 .varint(catalog().version())
-                .text(Build.VERSION)
                 .bool(catalog().hasCaughtUp())
                 .varint(role == Role.BRIDGE ? catalog().heardOfVersion() : 0)
                 .varint(context.syncedVersion().getAsLong())
@@ -567,10 +589,15 @@ public final class Mesh implements Machine {
         if (role == Role.VOICE && link.role() == Role.VOICE) {
             out.varint(leavesByMs);
         }
-        link.send(link.denials().write(role, link.role(), context.keys().denyList(), out));
+        link.sendPing(link.denials().write(role, link.role(), context.keys().denyList(), out));
     }
 
     private void onPing(Link link, Reader in) {
+        levels.readHead(link, in);
+        if (link.carriesOnlyPings()) {
+            return;
+        }
+
         long askedNs = in.varint();
         if (askedNs != NOT_ASKED) {
             out.clear().choice(Topic.PONG).varint(askedNs);
@@ -579,7 +606,7 @@ public final class Mesh implements Machine {
         long version = in.varint();
         link.claimsNoMoreThan(version);
         feed.onClaim(link, version);
-        link.runs(in.text());
+
         link.claimsCaughtUp(in.bool());
         link.hasHeardOf(in.varint());
         link.remembers(in.varint());

@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft.store;
 
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -19,12 +20,15 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  * A group's state in one checksummed file: a snapshot, or a backup. It may be a large part of the heap's size, so
  * reading and encoding it copy neither its state nor its entries.
  *
+ * @param level of the state
  * @param configuration Ratis's entry that lists the members; empty if the cluster file is to say who they are
  * @param state what the replicated state wrote; empty for the state that a new group has
  * @param entries to be applied after it, as {@link Entry} encodes them; only a restore or a recovery leaves any
  */
-public record Archive(String group, Origin origin, byte[] configuration, ByteString state, List<ByteString> entries) {
+public record Archive(
+        String group, int level, Origin origin, byte[] configuration, ByteString state, List<ByteString> entries) {
     private static final long MAGIC = 0x5354_4147_4543_5354L; // "STAGECST"
+    private static final int FIRST_FORMAT_WITH_LEVEL = 6;
     private static final String DAMAGED = "its checksum is wrong, so it is damaged or cut short";
 
     /**
@@ -42,13 +46,18 @@ public record Archive(String group, Origin origin, byte[] configuration, ByteStr
         }
     }
 
+    /** At the first level. */
+    public Archive(String group, Origin origin, byte[] configuration, ByteString state, List<ByteString> entries) {
+        this(group, Levels.FIRST, origin, configuration, state, entries);
+    }
+
     /** That of a group which has taken no command. */
     public static Archive empty(String group) {
         return new Archive(group, Origin.UNKNOWN, new byte[0], ByteString.EMPTY, List.of());
     }
 
     public ByteString encode() {
-        Writer head = new Writer().u64(MAGIC).u16(DataDirectory.FORMAT);
+        Writer head = new Writer().u64(MAGIC).u16(DataDirectory.FORMAT).u16(level);
         head.text(group).u64(origin.historyStart).bytes(origin.clusterKey).u64(origin.takenMs);
         List<ByteString> parts = new ArrayList<>();
         parts.add(Slices.of(head.bytes(configuration)));
@@ -79,11 +88,12 @@ public record Archive(String group, Origin origin, byte[] configuration, ByteStr
             }
             int format = in.number(Reader::u16);
             DataDirectory.requireKnownFormat(format);
+            int level = format < FIRST_FORMAT_WITH_LEVEL ? Levels.FIRST : in.number(Reader::u16);
             String group = in.bytes().toStringUtf8();
             Origin origin = format == 1
                     ? Origin.UNKNOWN
                     : new Origin(in.number(Reader::u64), in.bytes().toByteArray(), in.number(Reader::u64));
-            return new Archive(group, origin, in.bytes().toByteArray(), in.bytes(), in.list());
+            return new Archive(group, level, origin, in.bytes().toByteArray(), in.bytes(), in.list());
         } catch (MalformedException e) {
             throw new IOException("it is cut short", e);
         }

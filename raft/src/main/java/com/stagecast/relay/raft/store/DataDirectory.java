@@ -3,6 +3,7 @@ package com.stagecast.relay.raft.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.core.KeySet;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.raft.net.Group;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -21,8 +22,8 @@ import java.util.zip.CRC32C;
 
 /** One member's files, which it holds locked while this is open. docs/storage-design.md describes them. */
 public final class DataDirectory implements AutoCloseable {
-    /** The version of the layout, of Ratis's files, of ours and of the states in them. Every earlier one is read too. */
-    public static final int FORMAT = 5;
+    /** The version of the layout, of Ratis's files, of ours and of the states in them. Every earlier one is read too. Later changes go by {@link #level}. */
+    public static final int FORMAT = 6;
 
     private static final int FIRST_COMPARED_FORMAT = 4;
 
@@ -36,6 +37,7 @@ public final class DataDirectory implements AutoCloseable {
     private final SyncNote syncNote;
     private String[] syncedNames = {};
     private volatile Agreement agreement = Agreement.AGREES;
+    private volatile int level = Levels.FIRST;
 
     private DataDirectory(Path root, Group group, FileChannel lock) {
         this.root = root;
@@ -55,6 +57,7 @@ public final class DataDirectory implements AutoCloseable {
             directory.checkLabel();
             Durable.createDirectories(directory.log());
             directory.syncNote.load();
+            directory.level = directory.readLevel();
             directory.agreement = Stream.of(Agreement.values())
                     .filter(each -> Files.exists(directory.markOf(each)))
                     .max(Comparator.naturalOrder())
@@ -120,6 +123,29 @@ public final class DataDirectory implements AutoCloseable {
             throw new UnusableDataException(
                     "the records are in format " + format + ", and this build reads none after format " + FORMAT);
         }
+    }
+
+    /** The highest level that the records have reached. A build without it must leave them alone. */
+    public int level() {
+        return level;
+    }
+
+    /** Call it when the state has reached a level, and never just because the build has it. It goes wherever the records go. */
+    public synchronized void stamp(int reached) throws IOException {
+        if (reached > level) {
+            Durable.write(levelStamp(), (reached + "\n").getBytes(UTF_8));
+            level = reached;
+        }
+    }
+
+    /** One that is damaged says nothing, and the log then stops at its raise. */
+    private int readLevel() throws IOException {
+        String text = Files.exists(levelStamp()) ? new String(Files.readAllBytes(levelStamp()), UTF_8) : "";
+        return text.matches("\\d{1,5}\n") ? Integer.parseInt(text.strip()) : Levels.FIRST;
+    }
+
+    private Path levelStamp() {
+        return groupFolder().resolve("level");
     }
 
     public Group group() {

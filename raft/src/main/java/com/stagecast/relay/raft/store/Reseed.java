@@ -1,5 +1,6 @@
 package com.stagecast.relay.raft.store;
 
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -70,7 +71,12 @@ public final class Reseed {
         if (!backup.group().equals(group.name())) {
             throw new UnusableDataException("the backup is of " + backup.group() + ", not " + group.name());
         }
+        requireOwnLevel("the backup", backup.level(), "Restore it with a newer build");
         try (DataDirectory directory = DataDirectory.open(path, group)) {
+            requireOwnLevel(
+                    path.toString(),
+                    directory.level(),
+                    "To go back to the backup, move that folder away on every member");
             new Reseed(directory).give(backup, fenced);
         }
     }
@@ -78,6 +84,7 @@ public final class Reseed {
     /** Orders a stopped survivor to have its group go on from the longest log that is left. */
     public static void recover(Path path, Group group, boolean acceptLoss, String... fenced) throws IOException {
         try (DataDirectory directory = DataDirectory.open(path, group)) {
+            requireOwnLevel(path.toString(), directory.level(), "Recover it with a newer build");
             Reseed reseed = new Reseed(directory);
             TermIndex last = Repair.run(directory).last();
             if (last.getIndex() < 0 && !Files.exists(reseed.draft)) {
@@ -97,6 +104,13 @@ public final class Reseed {
                                 + " differs from the majority's records. Use another member, or add --accept-loss to give up theirs and go on from these");
             }
             reseed.give(null, fenced);
+        }
+    }
+
+    private static void requireOwnLevel(String what, int level, String advice) throws UnusableDataException {
+        if (level > Levels.OWN.highest()) {
+            throw new UnusableDataException(
+                    "%s is at level %d, and this build has %s. %s".formatted(what, level, Levels.OWN, advice));
         }
     }
 

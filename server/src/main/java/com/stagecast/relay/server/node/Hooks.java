@@ -1,5 +1,6 @@
 package com.stagecast.relay.server.node;
 
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.host.Hairpin;
 import com.stagecast.relay.protocol.env.Address;
@@ -18,6 +19,10 @@ public interface Hooks {
     /** Whether the threads that carry audio ask to go ahead of all others on the machine. */
     default boolean putsAudioFirst() {
         return true;
+    }
+
+    default Levels levels() {
+        return Levels.OWN;
     }
 
     default Env env(Role role, Env real) {

@@ -508,7 +508,8 @@ public final class RunningNode implements AutoCloseable {
                     tokens,
                     Runtime.getRuntime().maxMemory(),
                     catalogBudgetBytes,
-                    memory::synced);
+                    memory::synced,
+                    hooks.levels());
             M machine = constructor.apply(context);
             started.set(new Started<>(context, machine));
             return hooks.machine(role, machine);

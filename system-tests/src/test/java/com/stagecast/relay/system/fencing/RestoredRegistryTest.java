@@ -13,6 +13,7 @@ import com.stagecast.relay.control.registry.state.FirstCatalog;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.drill.rig.Layout;
@@ -214,8 +215,8 @@ class RestoredRegistryTest {
 
     private byte[] backupWithoutRooms() throws IOException {
         RegistryState state = blankState();
-        state.apply(
-                Command.toLogEntry(FirstCatalog.commands(stage.cluster.layout().nodes(), stage.cluster.wallMs())));
+        state.apply(Command.toLogEntry(
+                FirstCatalog.commands(stage.cluster.layout().nodes(), stage.cluster.wallMs(), Levels.FIRST)));
         return bytesOf(state);
     }
 

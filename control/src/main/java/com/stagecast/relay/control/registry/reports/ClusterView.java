@@ -5,18 +5,19 @@ import com.stagecast.relay.control.ops.ClusterInfo.Health;
 import com.stagecast.relay.control.registry.placement.Coverage;
 import com.stagecast.relay.control.registry.recording.Recorders;
 import com.stagecast.relay.control.registry.state.RegistryState;
+import com.stagecast.relay.control.registry.upgrade.Builds;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
 import com.stagecast.relay.control.registry.watch.CellSurvey;
 import com.stagecast.relay.control.registry.watch.Rolls;
 import com.stagecast.relay.control.registry.watch.ServerReports;
 import com.stagecast.relay.control.registry.watch.Voters;
 import com.stagecast.relay.control.uplink.CellRecords.Server;
-import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
+import com.stagecast.relay.core.level.NodeBuild;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -63,14 +64,15 @@ public final class ClusterView {
     }
 
     ClusterInfo describe(
-            String leader, CellSurvey.Replies<List<Server>> replies, Map<String, Map<String, String>> buildsByCell) {
+            String leader, CellSurvey.Replies<List<Server>> replies, Map<String, Map<String, NodeBuild>> buildsByCell) {
+        Builds builds = new Builds(mesh, self, buildsByCell);
         Set<String> bridged = catalog.nodes(Role.BRIDGE).stream()
                 .filter(bridge -> rolls.hears(bridge.name()))
                 .map(Node::cell)
                 .collect(Collectors.toSet());
         ServerReports reports = new ServerReports(catalog, voters, rolls, replies);
         List<ClusterInfo.NodeInfo> nodes = catalog.nodes().stream()
-                .map(node -> describe(node, replies, reports, bridged, buildOf(node, buildsByCell)))
+                .map(node -> describe(node, replies, reports, bridged, builds.of(node)))
                 .toList();
         Map<String, List<ClusterInfo.NodeInfo>> servers = nodes.stream()
                 .filter(node -> node.roles().contains(Role.VOICE))
@@ -81,8 +83,13 @@ public final class ClusterView {
                 catalog.rooms().size(),
                 state.fences().all().size(),
                 state.drainRevision(),
+                builds.upgrade(),
                 catalog.cells().stream()
-                        .map(cell -> describe(cell, servers.getOrDefault(cell.name(), List.of()), replies))
+                        .map(cell -> describe(
+                                cell,
+                                builds.levelOf(cell.name()),
+                                servers.getOrDefault(cell.name(), List.of()),
+                                replies))
                         .toList(),
                 catalog.slots().stream()
                         .map(slot -> new ClusterInfo.SlotInfo(
@@ -98,7 +105,7 @@ public final class ClusterView {
     }
 
     private static ClusterInfo.CellInfo describe(
-            Cell cell, List<ClusterInfo.NodeInfo> servers, CellSurvey.Replies<?> replies) {
+            Cell cell, int level, List<ClusterInfo.NodeInfo> servers, CellSurvey.Replies<?> replies) {
         Health ifItAnswers =
                 servers.stream().anyMatch(server -> server.health() == Health.UNKNOWN) ? Health.UNKNOWN : Health.UP;
         return new ClusterInfo.CellInfo(
@@ -108,6 +115,7 @@ public final class ClusterView {
                         .map(server -> server.vitals().canary())
                         .max(Comparator.naturalOrder())
                         .orElse(CanaryState.NONE),
+                level,
                 cell.weight(),
                 cell.drainByMs(),
                 servers.stream().mapToLong(ClusterInfo.NodeInfo::listeners).sum(),
@@ -126,7 +134,7 @@ public final class ClusterView {
             CellSurvey.Replies<List<Server>> replies,
             ServerReports reports,
             Set<String> bridged,
-            String build) {
+            NodeBuild build) {
         Optional<Server> server = reports.of(node);
         Health health = switch (node.roles().getFirst()) {
             case VOICE ->
@@ -146,7 +154,10 @@ public final class ClusterView {
         return new ClusterInfo.NodeInfo(
                 node.name(),
                 isOutOfReach || lacksDirectory ? Health.UNKNOWN : health,
-                build,
+                build.version(),
+                build.levels().lowest(),
+                build.levels().highest(),
+                build.fit(),
                 node.roles(),
                 node.cell(),
                 node.lane(),
@@ -186,18 +197,6 @@ public final class ClusterView {
     /** For a cell whose directory does not answer. */
     private Health byBridges(Node server, Set<String> bridged) {
         return bridged.contains(server.cell()) ? health(rolls.hears(server.name())) : Health.UNKNOWN;
-    }
-
-    private String buildOf(Node node, Map<String, Map<String, String>> buildsByCell) {
-        if (node.name().equals(self)) {
-            return Build.VERSION;
-        }
-        return node.roles().stream()
-                .flatMap(role -> Stream.ofNullable(mesh.link(node.name(), role)))
-                .map(Link::build)
-                .findFirst()
-                .orElseGet(
-                        () -> buildsByCell.getOrDefault(node.cell(), Map.of()).getOrDefault(node.name(), ""));
     }
 
     private static Health health(boolean up) {

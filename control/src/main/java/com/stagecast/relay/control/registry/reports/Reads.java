@@ -16,6 +16,7 @@ import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.level.NodeBuild;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -167,7 +168,7 @@ public final class Reads {
     /** Asks both questions at once, so that a silent cell is waited for only once. */
     private void describeCluster(Cells cells, String leader, Consumer<Object> done) {
         List<CellSurvey.Replies<List<CellRecords.Server>>> servers = new ArrayList<>();
-        List<CellSurvey.Replies<Map<String, String>>> builds = new ArrayList<>();
+        List<CellSurvey.Replies<Map<String, NodeBuild>>> builds = new ArrayList<>();
         Runnable finish = () -> {
             if (!servers.isEmpty() && !builds.isEmpty()) {
                 done.accept(cluster.describe(
@@ -178,7 +179,7 @@ public final class Reads {
             servers.add(replies);
             finish.run();
         });
-        cells.<Map<String, String>>ask(_ -> new Question.Builds(), replies -> {
+        cells.<Map<String, NodeBuild>>ask(_ -> new Question.Builds(), replies -> {
             builds.add(replies);
             finish.run();
         });

@@ -7,6 +7,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Level;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.Table;
@@ -148,6 +149,23 @@ final class ClusterRules {
         } else {
             Cell cell = requireCell(name);
             feed.publish(cell.with(cell.weight(), byMs));
+        }
+    }
+
+    void raise(Level level) {
+        if (!level.cell().equals(Level.CLUSTER)) {
+            requireCell(level.cell());
+        }
+        if (level.number() < catalog.level(level.cell())) {
+            throw conflict("level " + catalog.level(level.cell()) + " is in force, and only a restore goes back");
+        }
+        keep(level);
+    }
+
+    void keep(Level level) {
+        if (level.number() > catalog.level(level.cell())
+                && (level.cell().equals(Level.CLUSTER) || catalog.cell(level.cell()) != null)) {
+            feed.publish(level);
         }
     }
 

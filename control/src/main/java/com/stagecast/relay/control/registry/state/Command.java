@@ -7,6 +7,7 @@ import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Denial;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Level;
 import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
@@ -182,6 +183,9 @@ public sealed interface Command {
     /** Nothing from before the restore at this version can be played any more. */
     record PassRestore(long version) implements Command {}
 
+    /** A level that the records which a restore replaced had, or the lowest of the build that restores. */
+    record KeepLevel(Level level) implements Command {}
+
     /** Another {@link SpentKeys#TICK_NS} has passed. */
     record AgeKeys(long tick) implements Command {}
 
@@ -314,6 +318,7 @@ public sealed interface Command {
             case BrokerSynced(String broker, long version) ->
                 out.u8(91).text(broker).varint(version);
             case PassRestore(long version) -> out.u8(92).varint(version);
+            case KeepLevel(Level level) -> Entry.write(out.u8(94), level);
             case AgeKeys(long tick) -> out.u8(93).varint(tick);
             case Obsolete _ -> throw new IllegalArgumentException("an obsolete command is only read");
             case Expel(Call call, long seal, boolean announcesStage, boolean hasTracks) -> {
@@ -373,6 +378,7 @@ public sealed interface Command {
             case 90 -> new AwaitBrokers(in.list(Reader::text), in.list(Reader::text));
             case 91 -> new BrokerSynced(in.text(), in.varint());
             case 93 -> new AgeKeys(in.varint());
+            case 94 -> new KeepLevel(WriteFormat.entry(in, Level.class));
             case 92 -> new PassRestore(in.varint());
             case 120 -> new Nominate(in.count(), in.varint(), in.text());
             case 154 -> new Totalled(readInnerCall(in), in.varint(), RoomTotals.read(in));

@@ -8,6 +8,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Level;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
@@ -115,6 +116,7 @@ final class CommandRules {
                     List.copyOf(state.fences.all()).forEach(fence -> pass(fence.version()));
                 }
             }
+            case Command.KeepLevel(Level level) -> state.cluster.keep(level);
             case Command.AgeKeys(long tick) -> state.spentKeys().advanceTo(tick);
             case Command.Obsolete obsolete -> obsolete.effect().accept(state);
             case Command.TurnPage(String webhook, long event, int nextEvents) ->
@@ -203,6 +205,7 @@ final class CommandRules {
                     change(() -> state.webhooks.put(
                             w.name(), w.url(), call.nonce(), state.events.lastId(state.catalog.version())));
                 case Write.FoundCluster _ -> new Result.Changed(state.catalog.version());
+                case Write.RaiseLevel w -> change(() -> state.cluster.raise(new Level(w.cell(), w.level())));
                 case Write.FenceBroker w -> change(() -> state.restoreBarrier.fence(w.name()));
                 case Write.RetireTokenKey w -> change(() -> state.denials.retireTokenKey(w.thumbprint(), atMs));
                 case Write.RemoveWebhook w -> change(() -> state.webhooks.remove(w.name()));

@@ -2,8 +2,10 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Entry;
+import com.stagecast.relay.core.catalog.Level;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayList;
@@ -16,8 +18,12 @@ public final class FirstCatalog {
     private FirstCatalog() {}
 
     /** The commands that begin it. They do nothing to a catalog that exists. */
-    public static List<Command> commands(List<Node> nodes, long wallMs) {
-        return List.of(Command.Found.at(wallMs), new Command.Seed(of(nodes)));
+    public static List<Command> commands(List<Node> nodes, long wallMs, int level) {
+        List<Entry> entries = of(nodes);
+        if (level > Levels.FIRST) {
+            entries.addFirst(new Level(Level.CLUSTER, level));
+        }
+        return List.of(Command.Found.at(wallMs), new Command.Seed(entries));
     }
 
     /** The nodes, their cells, and a slot for each broker that is not a spare. */

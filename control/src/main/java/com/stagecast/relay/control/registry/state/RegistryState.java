@@ -4,7 +4,9 @@ import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Level;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -189,7 +191,10 @@ public final class RegistryState implements ReplicatedState {
 
     @Override
     public byte[] apply(byte[] logEntry) {
-        Command.fromLogEntry(logEntry).forEach(commands::apply);
+        for (Command command : Command.fromLogEntry(logEntry)) {
+            commands.apply(command);
+            levels().requireReadable(level());
+        }
         observer.onApplied();
         return NO_RESULT;
     }
@@ -199,6 +204,16 @@ public final class RegistryState implements ReplicatedState {
         restores.onRecovered(wallMs);
         observer.onApplied();
         observer.onRecovered();
+    }
+
+    @Override
+    public int level() {
+        return catalog.level(Level.CLUSTER);
+    }
+
+    @Override
+    public Levels levels() {
+        return context.levels();
     }
 
     @Override

@@ -2,10 +2,12 @@ package com.stagecast.relay.control.registry.state;
 
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.Level;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.wire.Role;
@@ -63,7 +65,7 @@ final class RestoreRules {
         }
     }
 
-    /** The commands that follow {@link #onRecovered}. They let no removed participant back in, and await every broker that is known of. */
+    /** The commands that follow {@link #onRecovered}. They lower no level, let no removed participant back in, and await every broker that is known of. */
     static List<Command> salvage(NodeContext context, Consumer<ReplicatedState> replaced, List<String> fenced) {
         Mesh apart = new Mesh(context, Role.REGISTRY); // never run, so nobody hears of its catalog
         Catalog former = apart.catalog();
@@ -71,7 +73,10 @@ final class RestoreRules {
         replaced.accept(before);
         // For a restore to nothing.
         List<Command> commands = new ArrayList<>(
-                FirstCatalog.commands(context.seeds(), context.env().wallMs()));
+                FirstCatalog.commands(context.seeds(), context.env().wallMs(), Levels.FIRST));
+        commands.add(
+                new Command.KeepLevel(new Level(Level.CLUSTER, context.levels().lowest())));
+        former.levels().forEach(level -> commands.add(new Command.KeepLevel(level)));
         before.rooms.strays.takeAll((room, removed) -> commands.add(new Command.CarryOver(room, removed)));
         for (RemovedParticipant removed : former.removedParticipants()) {
             Room room = former.room(removed.room());

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry.state;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Records;
 import com.stagecast.relay.core.catalog.StrayRemovals;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedState.Snapshot;
 import com.stagecast.relay.core.log.Table;
 import com.stagecast.relay.core.log.TaggedSnapshot;
@@ -15,9 +16,8 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The registry's snapshot: one byte for its format, then the rows of these tables. To store more, add a table under a new tag. */
+/** The registry's snapshot: one byte that names its level, and then the rows of these tables. To store more, add a table {@linkplain TaggedSnapshot#since for a new level}. */
 final class SnapshotFormat {
-    private static final int FORMAT = 3;
 
     static final int CATALOG_VERSION = 1;
     static final int CATALOG = 2;
@@ -105,8 +105,9 @@ final class SnapshotFormat {
     }
 
     static Snapshot take(RegistryState state) {
+        int format = TaggedSnapshot.formatOf(state.level());
         return Snapshot.inTurn(
-                List.of(Snapshot.of(out -> out.u8(FORMAT)), tablesOf(state).take()));
+                List.of(Snapshot.of(out -> out.u8(format)), tablesOf(state).take()));
     }
 
     /**
@@ -137,13 +138,15 @@ final class SnapshotFormat {
         dropHistory(state);
         try {
             int format = stream.read();
-            switch (format) {
-                case FORMAT -> tablesOf(state).restore(stream);
-                case OldSnapshot.FORMAT -> {
-                    Reader in = new Reader(stream.readAllBytes());
-                    tablesOf(state).restoreFrom(rows -> new OldSnapshot(in, rows).convert());
-                }
-                default -> throw new MalformedException("it has format " + format + ", which this build does not know");
+            int level = TaggedSnapshot.levelOf(format);
+            if (level >= Levels.FIRST) {
+                state.levels().requireReadable(level);
+                tablesOf(state).restore(stream);
+            } else if (format == OldSnapshot.FORMAT) {
+                Reader in = new Reader(stream.readAllBytes());
+                tablesOf(state).restoreFrom(rows -> new OldSnapshot(in, rows).convert());
+            } else {
+                throw new MalformedException("it has format " + format + ", which this build does not know");
             }
         } catch (MalformedException e) {
             throw new IOException("cannot read the registry's snapshot: " + e.getMessage(), e);

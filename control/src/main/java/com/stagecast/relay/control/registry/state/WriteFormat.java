@@ -80,6 +80,7 @@ final class WriteFormat {
             case Write.RetireTokenKey w -> out.u8(100).text(w.thumbprint());
             case Write.RemoveWebhook w -> out.u8(14).text(w.name());
             case Write.FoundCluster _ -> out.u8(90);
+            case Write.RaiseLevel w -> out.u8(92).text(w.cell()).varint(w.level());
             case Write.FenceBroker w -> out.u8(91).text(w.name());
         }
     }
@@ -104,6 +105,7 @@ final class WriteFormat {
             case 15 -> new Write.EndRoom(in.text(), in.varint());
             case 90 -> new Write.FoundCluster();
             case 91 -> new Write.FenceBroker(in.text());
+            case 92 -> new Write.RaiseLevel(in.text(), in.count());
             case 100 -> new Write.RetireTokenKey(in.text());
             default -> throw new MalformedException("unknown write");
         };

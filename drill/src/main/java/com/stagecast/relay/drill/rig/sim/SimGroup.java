@@ -92,7 +92,7 @@ final class SimGroup {
     /** Has a step run for each other member that a member reaches, after the way there. */
     void toFellows(SimMember from, BiConsumer<SimMember, Long> step) {
         for (SimMember fellow : members) {
-            long roundTripNs = wiring.roundTripNs(from.node(), fellow.node());
+            long roundTripNs = roundTripNs(from, fellow);
             if (fellow != from && roundTripNs != NEVER) {
                 world.after(roundTripNs / 2, () -> step.accept(fellow, roundTripNs / 2));
             }
@@ -172,7 +172,7 @@ final class SimGroup {
 
     private void replicate(SimMember from) {
         for (SimMember member : members) {
-            long roundTripNs = wiring.roundTripNs(from.node(), member.node());
+            long roundTripNs = roundTripNs(from, member);
             if (roundTripNs != NEVER) {
                 member.hear(from, committed.size(), roundTripNs / 2);
             }
@@ -215,14 +215,18 @@ final class SimGroup {
         long[] waitsNs = new long[members.size()];
         for (int i = 0; i < waitsNs.length; i++) {
             SimMember member = members.get(i);
-            long roundTripNs = member.votes() ? wiring.roundTripNs(from.node(), member.node()) : NEVER;
+            long roundTripNs = member.votes() ? roundTripNs(from, member) : NEVER;
             waitsNs[i] = roundTripNs == NEVER ? NEVER : roundTripNs + wiring.syncNs(member.node());
         }
         Arrays.sort(waitsNs);
         return waitsNs[waitsNs.length / 2];
     }
 
+    private long roundTripNs(SimMember from, SimMember to) {
+        return from.isAway() || to.isAway() ? NEVER : wiring.roundTripNs(from.node(), to.node());
+    }
+
     private boolean reaches(SimMember from, SimMember to) {
-        return wiring.roundTripNs(from.node(), to.node()) != NEVER;
+        return roundTripNs(from, to) != NEVER;
     }
 }

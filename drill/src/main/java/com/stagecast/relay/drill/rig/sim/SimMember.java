@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.rig.sim;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.TooOldException;
 import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
@@ -72,6 +73,11 @@ final class SimMember {
     /** A member cannot tell whether its disk is old, so it has no vote until it has heard a leader or everybody. */
     boolean votes() {
         return votes;
+    }
+
+    /** Whether it has left the group because its build lacks a level. */
+    boolean isAway() {
+        return life != null && (life.isAside || life.unreadableLevel > 0);
     }
 
     void regainVote() {
@@ -154,6 +160,8 @@ final class SimMember {
         private long heardNs;
         private int applied;
         private int snapshotAt;
+        private boolean isAside;
+        private int unreadableLevel;
 
         Life(Env env, ReplicatedState state, LongSupplier aheadNs) {
             this.aheadNs = aheadNs;
@@ -201,6 +209,29 @@ final class SimMember {
         }
 
         @Override
+        public void standAside(boolean aside) {
+            if (aside && !isAside) {
+                leave();
+            }
+            isAside = aside;
+        }
+
+        @Override
+        public int unreadableLevel() {
+            return unreadableLevel;
+        }
+
+        private void leave() {
+            group.resign(SimMember.this);
+            abandon();
+        }
+
+        private void stopAt(TooOldException e) {
+            unreadableLevel = e.level();
+            leave();
+        }
+
+        @Override
         public Fellows fellows() {
             return this;
         }
@@ -236,10 +267,14 @@ final class SimMember {
                     disk = offered;
                 }
             }
-            while (applied < committed) {
-                applyNext();
+            try {
+                while (applied < committed && !isAway()) {
+                    applyNext();
+                }
+            } catch (TooOldException e) {
+                stopAt(e);
             }
-            leader = newLeader;
+            leader = isAway() ? null : newLeader;
         }
 
         private void applyNext() {
@@ -280,8 +315,12 @@ final class SimMember {
         }
 
         void restore(Disk from) {
-            if (from.index > applied) {
-                Snapshots.restore(state, from.snapshot);
+            if (from.index > applied && unreadableLevel == 0) {
+                try {
+                    Snapshots.restore(state, from.snapshot);
+                } catch (TooOldException e) {
+                    stopAt(e);
+                }
                 applied = from.index;
             }
         }

@@ -10,6 +10,7 @@ import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.token.Tokens;
@@ -67,6 +68,7 @@ public final class SimNode {
     private boolean paused;
     private boolean keepsVersion;
     private long syncedVersion;
+    private Levels levels = Levels.OWN;
     private long catalogBudgetBytes = NodeContext.NO_BUDGET;
 
     /** What any build makes the node's keys from. */
@@ -91,6 +93,11 @@ public final class SimNode {
     /** What its cluster file will say from its next start. */
     public void setCatalogBudgetBytes(long bytes) {
         catalogBudgetBytes = bytes;
+    }
+
+    /** The levels of the build that it runs from its next start. */
+    public void setLevels(Levels ofBuild) {
+        levels = ofBuild;
     }
 
     /** What a recorder uses from its next start. A cluster's recorders must share it. */
@@ -237,7 +244,9 @@ public final class SimNode {
 
     /** Its name and credentials in another process. */
     public NodeContext context(Env env) {
-        return new NodeContext(env, node, new Keyring(provision), seeds, tokens).withCatalogBudget(catalogBudgetBytes);
+        return new NodeContext(env, node, new Keyring(provision), seeds, tokens)
+                .withCatalogBudget(catalogBudgetBytes)
+                .withLevels(levels);
     }
 
     private NodeContext withDisk(NodeContext context) {
