@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.ops;
 
+import com.stagecast.relay.protocol.wire.Tagged;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,20 +26,30 @@ public record Event(
         this(id, type, atMs, room, roomId, participant, grant, null, null);
     }
 
-    /** These are stored, so the list grows only at its end. */
-    public enum Type {
-        ROOM_CREATED,
-        ROOM_ENDED,
-        CELLS_ASSIGNED,
-        FLOOR_GRANTED,
-        FLOOR_REVOKED,
-        PARTICIPANT_REMOVED,
-        SPEAKER_CONNECTED,
-        SPEAKER_LOST,
-        STAGE_CHANGED,
-        BACKUP_TOOK_OVER,
-        RECORDING_FINISHED,
-        MIX_LIMIT_REACHED,
-        MIX_FAILED
+    public enum Type implements Tagged {
+        ROOM_CREATED(0),
+        ROOM_ENDED(1),
+        CELLS_ASSIGNED(2),
+        FLOOR_GRANTED(3),
+        FLOOR_REVOKED(4),
+        PARTICIPANT_REMOVED(5),
+        SPEAKER_CONNECTED(6),
+        SPEAKER_LOST(7),
+        STAGE_CHANGED(8),
+        BACKUP_TOOK_OVER(9),
+        RECORDING_FINISHED(10),
+        MIX_LIMIT_REACHED(11),
+        MIX_FAILED(12);
+
+        private final int tag;
+
+        Type(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 }

@@ -3,6 +3,7 @@ package com.stagecast.relay.control.ops;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 
@@ -25,13 +26,24 @@ public record RecordingInfo(
         List<String> recorders,
         List<String> awaited,
         String trouble) {
-    /** These are stored, so the list grows only at its end. */
-    public enum State {
-        RECORDING,
-        FINISHING,
+
+    public enum State implements Tagged {
+        RECORDING(0),
+        FINISHING(1),
         /** Its file is not whole, and is made again when an awaited recorder is back. */
-        PROVISIONAL,
-        FINISHED
+        PROVISIONAL(2),
+        FINISHED(3);
+
+        private final int tag;
+
+        State(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     public static RecordingInfo of(

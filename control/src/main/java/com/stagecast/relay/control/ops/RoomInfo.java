@@ -3,6 +3,7 @@ package com.stagecast.relay.control.ops;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.protocol.wire.Tagged;
 import java.util.List;
 
 /** A room as callers see it. Its id tells it from earlier rooms of the same name. */
@@ -22,9 +23,20 @@ public record RoomInfo(
         long stageRevision,
         long recordingRevision) {
     /** Whether a new speaker waits until the last one's frames have expired everywhere. */
-    public enum Handoff {
-        BARRIER,
-        FAST
+    public enum Handoff implements Tagged {
+        BARRIER(0),
+        FAST(1);
+
+        private final int tag;
+
+        Handoff(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /** What a caller names to have a write refused if another has come between. Each only rises. */

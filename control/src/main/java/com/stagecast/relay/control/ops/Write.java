@@ -2,6 +2,7 @@ package com.stagecast.relay.control.ops;
 
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.protocol.wire.Tagged;
 import java.util.List;
 
 /** A change to the registry. A write to a room answers with the room as that write left it. */
@@ -196,9 +197,20 @@ public sealed interface Write<A> extends Request<A> {
     record RaiseLevel(String cell, int level) implements Write<Change> {}
 
     /** What can be drained. */
-    enum Target {
-        NODE,
-        CELL
+    enum Target implements Tagged {
+        NODE(0),
+        CELL(1);
+
+        private final int tag;
+
+        Target(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /** The catalog version from which a change to the cluster holds. */

@@ -21,6 +21,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.function.LongConsumer;
 
@@ -52,9 +53,20 @@ final class ToLeader implements Calls.Leader {
     private String leader = "";
     private boolean leading;
 
-    private enum Kind {
-        OFFER,
-        OVERLOAD
+    private enum Kind implements Tagged {
+        OFFER(0),
+        OVERLOAD(1);
+
+        private final int tag;
+
+        Kind(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /** @param onOverload takes the nonce of a call of this member's that the leader has refused */

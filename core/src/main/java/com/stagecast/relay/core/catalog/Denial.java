@@ -1,6 +1,7 @@
 package com.stagecast.relay.core.catalog;
 
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,20 @@ import org.jspecify.annotations.Nullable;
  */
 public record Denial(Kind kind, String name, long atMs, boolean inForce) implements Entry {
     /** What can be denied. */
-    public enum Kind {
-        NODE,
-        TOKEN_KEY
+    public enum Kind implements Tagged {
+        NODE(0),
+        TOKEN_KEY(1);
+
+        private final int tag;
+
+        Kind(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     public static String key(Kind kind, String name) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.core.catalog;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 
@@ -12,12 +13,23 @@ public sealed interface Entry
     /** Takes a record away. The key is the name of a node, cell or room, the id of a recording, or {@link RemovedParticipant#key()}. */
     record Removal(Kind kind, String key) implements Entry {
         /** The records that can be removed. */
-        public enum Kind {
-            NODE,
-            CELL,
-            ROOM,
-            REMOVED_PARTICIPANT,
-            RECORDING
+        public enum Kind implements Tagged {
+            NODE(0),
+            CELL(1),
+            ROOM(2),
+            REMOVED_PARTICIPANT(3),
+            RECORDING(4);
+
+            private final int tag;
+
+            Kind(int tag) {
+                this.tag = tag;
+            }
+
+            @Override
+            public int tag() {
+                return tag;
+            }
         }
     }
 

@@ -177,13 +177,13 @@ public record Node(
     }
 
     public Address peerAddressOf(Role role) {
-        return peerAddress().withPort(address.port() + role.ordinal());
+        return peerAddress().withPort(address.port() + role.tag());
     }
 
     /** Where to send a client: in the family by which it came, if this node has that. */
     public Address addressFor(Address client, Role role) {
         boolean takesOther = client.isIpv4() != address.isIpv4() && !otherAddresses.isEmpty();
-        return (takesOther ? otherAddresses.getFirst() : address).withPort(address.port() + role.ordinal());
+        return (takesOther ? otherAddresses.getFirst() : address).withPort(address.port() + role.tag());
     }
 
     public boolean has(Role role) {
@@ -191,7 +191,7 @@ public record Node(
     }
 
     public Address addressOf(Role role) {
-        return address.withPort(address.port() + role.ordinal());
+        return address.withPort(address.port() + role.tag());
     }
 
     void write(Writer out) {

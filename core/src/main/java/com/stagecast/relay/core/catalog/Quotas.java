@@ -1,6 +1,7 @@
 package com.stagecast.relay.core.catalog;
 
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
@@ -33,14 +34,25 @@ public record Quotas(long version, List<Quota> cells, Phase phase, long move) {
     }
 
     /** The steps of a move, in their order. */
-    public enum Phase {
+    public enum Phase implements Tagged {
         /** The old cells still play, and mark their listeners' receipts. Only a marked receipt gets a reserved seat. */
-        LEAVING,
+        LEAVING(0),
         /** The same, until no broker can be feeding the old cells. */
-        FENCING,
+        FENCING(1),
         /** Nobody hears in the old cells, so any receipt of theirs gets a reserved seat. */
-        RETURNING,
-        STEADY
+        RETURNING(2),
+        STEADY(3);
+
+        private final int tag;
+
+        Phase(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     public @Nullable Quota of(String cell) {

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
@@ -31,10 +32,21 @@ public final class Census {
     private final Writer line = new Writer();
 
     /** What a floor holder's audio is like at a broker, from worst to best. */
-    public enum Sound {
-        SILENT,
-        LATE,
-        IN_TIME
+    public enum Sound implements Tagged {
+        SILENT(0),
+        LATE(1),
+        IN_TIME(2);
+
+        private final int tag;
+
+        Sound(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /** One statement or question. */

@@ -3,6 +3,7 @@ package com.stagecast.relay.core.directory;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -84,11 +85,22 @@ public sealed interface DirectoryMessage {
     record Recorded(long lease, long number, List<Verdict> verdicts) implements DirectoryMessage {}
 
     /** Whether the directory, the cell and the room have a place for a claim. */
-    enum Ruling {
-        ADMITTED,
+    enum Ruling implements Tagged {
+        ADMITTED(0),
         /** That is not known yet, so the server is to report it again whenever it hears from the leader. */
-        PENDING,
-        REFUSED
+        PENDING(1),
+        REFUSED(2);
+
+        private final int tag;
+
+        Ruling(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /**

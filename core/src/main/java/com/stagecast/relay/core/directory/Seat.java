@@ -6,6 +6,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -88,17 +89,28 @@ public final class Seat {
     }
 
     /** What a server knows of a claim's past, which a new leader cannot know. A later one has the better right to a seat. */
-    public enum Standing {
+    public enum Standing implements Tagged {
         /** Its server has no free seat, so it may only replace one. */
-        REPLACING,
+        REPLACING(0),
         /** Its listener has only just come, and may have been away for long. */
-        NEW,
+        NEW(1),
         /** Its listener kept a standby here, and so is most likely failing over. */
-        STOOD_BY,
+        STOOD_BY(2),
         /** A leader has admitted it. */
-        ADMITTED;
+        ADMITTED(3);
 
         private static final Standing[] ALL = values();
+
+        private final int tag;
+
+        Standing(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /**

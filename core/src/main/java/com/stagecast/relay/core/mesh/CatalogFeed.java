@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -58,18 +59,29 @@ public final class CatalogFeed {
     private BiConsumer<Link, RemovedParticipant> onKeptRemoval;
     private long unlistedUntilNs;
 
-    enum Kind {
-        WANT_ENTRIES,
-        ENTRIES,
-        WANT_PAGES,
-        PAGE,
+    enum Kind implements Tagged {
+        WANT_ENTRIES(0),
+        ENTRIES(1),
+        WANT_PAGES(2),
+        PAGE(3),
 
-        KEPT_REMOVALS,
-        NEWEST,
-        URGENT_REMOVALS,
-        WANT_VERSIONS,
-        WANT_FLOORS,
-        FLOORS;
+        KEPT_REMOVALS(4),
+        NEWEST(5),
+        URGENT_REMOVALS(6),
+        WANT_VERSIONS(7),
+        WANT_FLOORS(8),
+        FLOORS(9);
+
+        private final int tag;
+
+        Kind(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
 
         Writer start(Writer out) {
             return out.clear().choice(Topic.CATALOG).choice(this);

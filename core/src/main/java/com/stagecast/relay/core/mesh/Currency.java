@@ -4,6 +4,7 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -32,11 +33,22 @@ final class Currency {
     private long inTouchUntilNs;
 
     /** How near a role is to the registry's leader, which alone knows that there is no newer version. */
-    enum Touch {
-        NONE,
+    enum Touch implements Tagged {
+        NONE(0),
         /** Through sources that are all heard now, and lack nothing that they know of. */
-        HEARS,
-        LEADS
+        HEARS(1),
+        LEADS(2);
+
+        private final int tag;
+
+        Touch(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     private record Waiter(long version, Consumer<Boolean> done) {}

@@ -310,9 +310,7 @@ public final class Mesh implements Machine {
         }
         int stated = in.peek();
         boolean isNode = type == Datagram.OFFER
-                || (type == Datagram.PROBE
-                        && in.remaining() > 1
-                        && in.array()[in.position() + 1] == Caller.NODE.ordinal());
+                || (type == Datagram.PROBE && in.remaining() > 1 && in.array()[in.position() + 1] == Caller.NODE.tag());
         int own = isNode ? Datagram.NODE_VERSION : Datagram.VERSION;
         if (stated != own) {
             env.counters()

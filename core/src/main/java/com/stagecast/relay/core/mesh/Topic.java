@@ -1,53 +1,66 @@
 package com.stagecast.relay.core.mesh;
 
+import com.stagecast.relay.protocol.wire.Tagged;
+
 /** The first byte of a message between nodes, which picks the part of a role that reads the rest. */
-public enum Topic {
-    PING,
-    PONG,
+public enum Topic implements Tagged {
+    PING(0),
+    PONG(1),
     /** Changes to the catalog, and pages of it. */
-    CATALOG,
+    CATALOG(2),
     /** Subscriptions and frames: broker to bridge, and bridge to voice server. */
-    STREAM,
+    STREAM(3),
     /** Leases and the fencing barrier. */
-    FENCE,
+    FENCE(4),
     /** Between the registry and a cell's room server: counts, look-ups and presence. */
-    CELL,
+    CELL(5),
     /** Between a voice server and its cell's directory. */
-    DIRECTORY,
+    DIRECTORY(6),
     /** Between voice servers of one cell. */
-    PEER,
+    PEER(7),
     /** Commands that a member of the registry hands to its leader. */
-    PROPOSAL,
+    PROPOSAL(8),
     /** Between the voice server of a WebRTC player and its standby. */
-    WEBRTC,
+    WEBRTC(9),
     /** A request for a WHIP, WHEP or RTP session's URL, passed on to the voice servers that may hold it. */
-    SESSIONS,
+    SESSIONS(10),
     /** Proofs of identity on an open link, while the cluster key is replaced. */
-    KEYS,
+    KEYS(11),
     /** A voice server's wall clock, to the others of its cell. */
-    CELL_CLOCK,
+    CELL_CLOCK(12),
     /** Seats that newer joins have replaced, from their voice server to the others of its cell. */
-    REPLACEMENTS,
+    REPLACEMENTS(13),
     /** How far speakers' sequences have come, between a broker and the registry. */
-    CHECKPOINTS,
+    CHECKPOINTS(14),
     /** Who is there, for operators: bridge to broker, and broker to registry. */
-    CENSUS,
+    CENSUS(15),
     /** A directory's question whether it may begin with no records, and the registry's yes. Neither has a body. */
-    FOUNDING,
+    FOUNDING(16),
     /** The id of a standard room that has grown large, from its broker to the registry. */
-    LARGE_ROOM,
+    LARGE_ROOM(17),
     /** Which cells have no voice server, for doors: bridge to broker and back, and on to voice servers. */
-    DEAD_CELLS,
+    DEAD_CELLS(18),
     /** What listeners report, between a directory and its voice servers. */
-    QUALITY,
+    QUALITY(19),
     /** A bridge's roll call of its cell's voice servers. */
-    ROLL,
+    ROLL(20),
     /** Between a recorder and the registry. */
-    RECORDING,
+    RECORDING(21),
     /** Changes in the rooms' counts of listeners, from a directory to the registry. */
-    COUNTS,
+    COUNTS(22),
     /** For how long a bridge has passed on no frame of some recorded rooms, which a broker asks that has taken them over. */
-    LULLS,
+    LULLS(23),
     /** Stages that need a mix and have none, each as its id and whether that is for want of a place, from their broker to the registry. */
-    UNMIXED
+    UNMIXED(24);
+
+    private final int tag;
+
+    Topic(int tag) {
+        this.tag = tag;
+    }
+
+    @Override
+    public int tag() {
+        return tag;
+    }
 }

@@ -13,6 +13,7 @@ import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
@@ -34,10 +35,21 @@ final class Vetting {
     private final Supplier<List<Node>> clusterFile;
     private final Writer out = new Writer();
 
-    private enum Kind {
-        ASK,
-        PROOF,
-        LIFTED
+    private enum Kind implements Tagged {
+        ASK(0),
+        PROOF(1),
+        LIFTED(2);
+
+        private final int tag;
+
+        Kind(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     Vetting(NodeContext context, Role role) {

@@ -3,7 +3,7 @@ package com.stagecast.relay.core.quality;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import java.util.Arrays;
 
-/** A figure of a {@link QualityReport}, and the upper bounds of its histogram's buckets. The last bucket also takes all above it. */
+/** A figure of a {@link QualityReport}, and the upper bounds of its histogram's buckets. The last bucket also takes all above it. A sum travels with its buckets in this order, so a change needs a level. */
 @SuppressWarnings("ImmutableEnumChecker") // the bounds never leave this class
 public enum Measure {
     GAP_MS(25, 50, 75, 100, 150, 200, 300, 400, 500, 750, 1000, 2000, 5000, 10_000),

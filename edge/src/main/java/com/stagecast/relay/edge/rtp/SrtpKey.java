@@ -2,6 +2,7 @@ package com.stagecast.relay.edge.rtp;
 
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /** The master key and salt for one direction of a session. */
@@ -9,17 +10,25 @@ public record SrtpKey(Profile profile, byte[] key, byte[] salt) {
     public static final int KEY_BYTES = 16;
 
     /** The protection profiles that we speak, the preferred one first. */
-    public enum Profile {
-        AES_128_GCM(0x0007, 12),
+    public enum Profile implements Tagged {
+        AES_128_GCM(0, 0x0007, 12),
         /** The only one that ffmpeg has. */
-        AES_128_CM_SHA1_80(0x0001, 14);
+        AES_128_CM_SHA1_80(1, 0x0001, 14);
 
         public final int dtlsId;
         public final int saltBytes;
 
-        Profile(int dtlsId, int saltBytes) {
+        private final int tag;
+
+        Profile(int tag, int dtlsId, int saltBytes) {
+            this.tag = tag;
             this.dtlsId = dtlsId;
             this.saltBytes = saltBytes;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
         }
     }
 

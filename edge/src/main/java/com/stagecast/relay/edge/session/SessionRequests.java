@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.HashMap;
@@ -37,15 +38,26 @@ public final class SessionRequests {
     private final Map<Long, Inquiry> open = new HashMap<>();
 
     /** Where two servers differ, the later of these is the answer. */
-    public enum Outcome {
-        NO_SUCH_SESSION,
-        DONE,
+    public enum Outcome implements Tagged {
+        NO_SUCH_SESSION(0),
+        DONE(1),
 
         /** It has ended, but the node's disk fails, so a restart may bring it back. */
-        NOT_SAVED,
+        NOT_SAVED(2),
 
         /** A server that may hold it has not answered. */
-        UNSURE
+        UNSURE(3);
+
+        private final int tag;
+
+        Outcome(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /** The ICE fragment is the client's, and is empty unless a session was looked up and found. */
@@ -55,10 +67,21 @@ public final class SessionRequests {
         }
     }
 
-    private enum Kind {
-        LOOK_UP,
-        DELETE,
-        ANSWER
+    private enum Kind implements Tagged {
+        LOOK_UP(0),
+        DELETE(1),
+        ANSWER(2);
+
+        private final int tag;
+
+        Kind(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     public SessionRequests(Env env, Node self, Mesh mesh, Resources resources, Timers timers) {

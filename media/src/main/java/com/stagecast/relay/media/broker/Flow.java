@@ -193,7 +193,7 @@ final class Flow {
 
     /** Says whether that was all that the message called for. */
     boolean forward(Reader message, Forwarder thread, long nowNs) {
-        boolean isAudio = message.u8() == SpeakMessage.FRAMES.ordinal();
+        boolean isAudio = message.u8() == SpeakMessage.FRAMES.tag();
         if (isAudio && owesSample) {
             owesSample = false;
             return false;

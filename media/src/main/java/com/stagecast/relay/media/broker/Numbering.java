@@ -107,7 +107,7 @@ final class Numbering {
         long former = formerBase != 0
                 ? formerBase
                 : BaseStamp.after(known.application().base(), filing.nowS(), filing.trustsClock());
-        return (steps + ((steps ^ filing.lane().ordinal()) & 1)) * Checkpoint.STEP
+        return (steps + ((steps ^ filing.lane().tag()) & 1)) * Checkpoint.STEP
                 + BaseStamp.of(former, !isRead() || !filing.expectsAnswers());
     }
 

@@ -2,32 +2,44 @@ package com.stagecast.relay.media.stream;
 
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /** The messages of {@link Topic#STREAM}. Each is a run of its items, up to the end of the datagram. */
-enum StreamMessage {
+enum StreamMessage implements Tagged {
     /** Upstream: room ids, each with the digest of its {@link Bookmark} and its listeners. Each starts or renews a lease. */
-    SUBSCRIBE,
+    SUBSCRIBE(0),
     /** Downstream: when the sender asked for its lease, in microseconds, and its last removal; then a room id, a leeway in milliseconds and a frame, for any mix of rooms. */
-    FRAMES,
+    FRAMES(1),
     /** Downstream: how many frames were sent in good time since the last pulse, then the slots whose audio would get through. */
-    PULSE,
+    PULSE(2),
     /** Downstream: ids of rooms whose floor holder is connected to the broker. */
-    ROLL_CALL,
+    ROLL_CALL(3),
     /** Either way: room ids, each with a {@link Bookmark} that the other end does not have. */
-    BOOKMARKS,
+    BOOKMARKS(4),
     /** Upstream: {@link Complaint}s. */
-    COMPLAINTS,
+    COMPLAINTS(5),
     /** Downstream, for recorders: a room id, and a frame after which its source has sent nothing. */
-    LAST_FRAME,
+    LAST_FRAME(6),
     /** Downstream, for recorders: room ids, each with an {@link Account}. */
-    ACCOUNTS,
+    ACCOUNTS(7),
     /** Downstream, for recorders: a room id, a grant that the catalog may no longer show, and who held it. */
-    HOLDER;
+    HOLDER(8);
 
     static final int HEADER_BYTES = 2;
 
     private static final StreamMessage[] ALL = values();
+
+    private final int tag;
+
+    StreamMessage(int tag) {
+        this.tag = tag;
+    }
+
+    @Override
+    public int tag() {
+        return tag;
+    }
 
     static StreamMessage read(Reader in) {
         return in.choice(ALL);

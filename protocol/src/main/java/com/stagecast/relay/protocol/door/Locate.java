@@ -3,6 +3,7 @@ package com.stagecast.relay.protocol.door;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,22 +36,44 @@ public record Locate(
     }
 
     /** What the client is looking for. */
-    public enum Purpose {
+    public enum Purpose implements Tagged {
         /** A seat, for which the cell's directory must be up. */
-        JOIN,
+        JOIN(0),
         /** A server that takes its ticket, which needs no directory. */
-        RESUME,
+        RESUME(1),
         /** The room's brokers. */
-        SPEAK
+        SPEAK(2);
+
+        private final int tag;
+
+        Purpose(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /** How the client came to this door. */
-    public enum Step {
-        FIRST,
+    public enum Step implements Tagged {
+        FIRST(0),
         /** The cells that it was given did not take it, so any cell will do. */
-        AGAIN,
+        AGAIN(1),
         /** Another door named this one. */
-        REFERRED
+        REFERRED(2);
+
+        private final int tag;
+
+        Step(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     public Writer write(Writer out, long nonce) {
@@ -67,7 +90,7 @@ public record Locate(
 
     /** Whether a whole datagram of this type asks for brokers. */
     public static boolean asksForBrokers(byte[] datagram) {
-        return datagram.length > PURPOSE_AT && datagram[PURPOSE_AT] == Purpose.SPEAK.ordinal();
+        return datagram.length > PURPOSE_AT && datagram[PURPOSE_AT] == Purpose.SPEAK.tag();
     }
 
     /** Reads one past its type and nonce. Null if it is of another version. */

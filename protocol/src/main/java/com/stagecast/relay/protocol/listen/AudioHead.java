@@ -55,7 +55,7 @@ public record AudioHead(
             boolean feedAlive, SpeakerState speaker, boolean busy, boolean tight, boolean lull, boolean unasked) {
         return (feedAlive ? FEED_ALIVE : 0)
                 | (busy ? BUSY : 0)
-                | (speaker.ordinal() << SPEAKER_SHIFT)
+                | (speaker.tag() << SPEAKER_SHIFT)
                 | (tight ? TIGHT : 0)
                 | (unasked ? UNASKED : 0)
                 | (lull ? LULL : 0);
@@ -82,7 +82,7 @@ public record AudioHead(
 
     public static AudioHead read(Reader in) {
         int flags = in.u8();
-        SpeakerState speaker = SPEAKER_STATES[(flags >> SPEAKER_SHIFT) & 3];
+        SpeakerState speaker = Reader.choice(SPEAKER_STATES, (flags >> SPEAKER_SHIFT) & 3);
         return new AudioHead(
                 (flags & FEED_ALIVE) != 0,
                 speaker,

@@ -1,6 +1,7 @@
 package com.stagecast.relay.protocol.listen;
 
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /**
@@ -24,28 +25,52 @@ public record QualityReport(
     private static final int POOR_GAP_MS = 500;
     private static final int POOR_PERMILLE = 50;
 
-    public enum Platform {
-        OTHER,
-        JVM,
-        ANDROID,
-        IOS,
-        NATIVE,
-        BROWSER
+    public enum Platform implements Tagged {
+        OTHER(0),
+        JVM(1),
+        ANDROID(2),
+        IOS(3),
+        NATIVE(4),
+        BROWSER(5);
+
+        private final int tag;
+
+        Platform(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
-    public enum Transport {
-        OTHER,
-        UDP,
-        TUNNEL,
-        WEBRTC,
-        WEBSOCKET
+    public enum Transport implements Tagged {
+        OTHER(0),
+        UDP(1),
+        TUNNEL(2),
+        WEBRTC(3),
+        WEBSOCKET(4);
+
+        private final int tag;
+
+        Transport(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /** Takes the fields in their order. A platform or a transport that is newer than this build counts as another. */
     public static QualityReport of(int... fields) {
+        Platform platform = Tagged.find(Platform.values(), fields[0]);
+        Transport transport = Tagged.find(Transport.values(), fields[1]);
         return new QualityReport(
-                Platform.values()[fields[0] < Platform.values().length ? fields[0] : 0],
-                Transport.values()[fields[1] < Transport.values().length ? fields[1] : 0],
+                platform == null ? Platform.OTHER : platform,
+                transport == null ? Transport.OTHER : transport,
                 fields[2],
                 Math.min(1000, fields[3]),
                 Math.min(1000, fields[4]),

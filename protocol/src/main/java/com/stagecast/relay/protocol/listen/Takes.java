@@ -1,16 +1,28 @@
 package com.stagecast.relay.protocol.listen;
 
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /** How a listener wants to hear a stage. It ends each hello, and a lone holder sounds the same with each. */
-public enum Takes {
+public enum Takes implements Tagged {
     /** The relay's mix. A hello that does not say means this. */
-    ONE_STREAM,
+    ONE_STREAM(0),
     /** Each voice as a {@link Track}, except in a main room, where bytes count for most, or a recorded one. */
-    TRACKS_UNLESS_MAIN,
+    TRACKS_UNLESS_MAIN(1),
     /** Tracks in every room, for one who may be a voice and must not hear itself. */
-    TRACKS;
+    TRACKS(2);
+
+    private final int tag;
+
+    Takes(int tag) {
+        this.tag = tag;
+    }
+
+    @Override
+    public int tag() {
+        return tag;
+    }
 
     public Writer write(Writer out) {
         return this == ONE_STREAM ? out : out.choice(this);

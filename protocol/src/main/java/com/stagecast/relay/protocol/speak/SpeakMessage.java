@@ -2,53 +2,65 @@ package com.stagecast.relay.protocol.speak;
 
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /** The first byte of each message between a speaker and a broker, and the messages that have fields. */
-public enum SpeakMessage {
+public enum SpeakMessage implements Tagged {
     /** Speaker to broker: a {@link Ping}. */
-    PING,
+    PING(0),
     /** Broker to speaker: a {@link Status}, in answer to a ping or when the floor changes. */
-    STATUS,
+    STATUS(1),
     /**
      * Speaker to broker, for each status: its {@code askedNs}, and the speaker's monotonic clock in microseconds. It may
      * go on with the least that a server's wall clock read then, in milliseconds, and its round trip to that server in
      * microseconds.
      */
-    CLOCK,
+    CLOCK(2),
     /** Speaker to broker: frames, oldest first, up to the end of the message. */
-    FRAMES,
+    FRAMES(3),
     /** Broker to speaker: a first and a last sequence that did not arrive. */
-    MISSING,
+    MISSING(4),
     /** Speaker to broker. */
-    GOODBYE,
+    GOODBYE(5),
     /** Broker to speaker: a reason. The session is over. */
-    REFUSED,
+    REFUSED(6),
     /**
      * Broker to speaker: asks for a token that did not fit in the hello. Speaker to broker: the number of a piece of it,
      * and that piece.
      */
-    TOKEN,
+    TOKEN(7),
     /** Broker to a source that {@linkplain Ping hears}, for each {@link #CLOCK} while it is part of a stage: a {@link Cast}. */
-    CAST,
+    CAST(8),
     /**
      * A voice's id, and a frame. From a broker to a mixer it is what that voice said. From a mixer to a broker, and on to
      * the voice, it is the mix of the others.
      */
-    VOICE,
+    VOICE(9),
     /** Broker to a source that sends {@link Offer}s, behind a status: it is a voice whose audio comes too late for a mix. */
-    LATE,
+    LATE(10),
     /** A voice to a broker: its mark in the mix of the others, if that is stuck. */
-    STUCK,
+    STUCK(11),
     /** A live mixer to a broker, as its goodbye, and on to the other mixers: a {@link LeftOff}. */
-    LEFT_OFF;
+    LEFT_OFF(12);
 
     /** A hello has room for this much of a token. A longer one follows in pieces of this size. */
     public static final int TOKEN_PIECE_BYTES = 1080;
 
     public static final int MAX_TOKEN_BYTES = 4096;
+
+    private final int tag;
+
+    SpeakMessage(int tag) {
+        this.tag = tag;
+    }
+
+    @Override
+    public int tag() {
+        return tag;
+    }
 
     public Writer start(Writer out) {
         return out.clear().choice(this);

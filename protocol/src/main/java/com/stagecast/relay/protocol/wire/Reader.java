@@ -111,12 +111,17 @@ public final class Reader {
         return new String(bytes, skip(length), length, UTF_8);
     }
 
-    public <E extends Enum<E>> E choice(E[] values) {
-        int index = u8();
-        if (index >= values.length) {
-            throw new MalformedException("unknown choice " + index);
+    public <E extends Tagged> E choice(E[] values) {
+        return choice(values, u8());
+    }
+
+    /** The same for a number that came as part of another. */
+    public static <E extends Tagged> E choice(E[] values, int tag) {
+        E value = Tagged.find(values, tag);
+        if (value == null) {
+            throw new MalformedException("unknown choice " + tag);
         }
-        return values[index];
+        return value;
     }
 
     public Address address() {

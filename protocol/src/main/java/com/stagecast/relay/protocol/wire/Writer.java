@@ -96,9 +96,8 @@ public final class Writer {
         return bytes(value.getBytes(UTF_8));
     }
 
-    /** A constant, by its place in its enum. Enums that go on the wire or the disk therefore grow only at the end. */
-    public Writer choice(Enum<?> value) {
-        return u8(value.ordinal());
+    public Writer choice(Tagged value) {
+        return u8(value.tag());
     }
 
     public Writer address(Address address) {

@@ -1,6 +1,7 @@
 package com.stagecast.relay.raft.gate;
 
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.raft.net.Member;
 import java.util.List;
@@ -31,17 +32,28 @@ public record Standing(
     public static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
 
     /** What can be told from the disk alone. A rolled-back disk looks like any other. */
-    public enum Disk {
-        EMPTY,
+    public enum Disk implements Tagged {
+        EMPTY(0),
         /** Part of it was unreadable, and the member has not caught up since. */
-        DAMAGED,
+        DAMAGED(1),
         /** It is new or restored, and its group has taken no command since. */
-        UNUSED,
-        USED,
+        UNUSED(2),
+        USED(3),
         /** It was empty when the member started, which has not caught up since. */
-        REFILLING,
+        REFILLING(4),
         /** A majority has been seen to have another state after the same entries. */
-        DIFFERENT
+        DIFFERENT(5);
+
+        private final int tag;
+
+        Disk(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /** Whether the other's records are of a history that this member's has replaced, or is about to. */

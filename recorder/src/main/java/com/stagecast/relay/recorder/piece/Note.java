@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
 
 /** One thing that a recorder has seen of a room. Times are Unix times on the clock of the tape that noted it. */
@@ -31,13 +32,24 @@ public sealed interface Note {
     sealed interface Watched {}
 
     /** By a broker's account. */
-    enum Lanes implements Watched {
-        A,
-        B,
+    enum Lanes implements Watched, Tagged {
+        A(0),
+        B(1),
         /** One lane, while the other cannot have carried anything else. */
-        BOTH,
+        BOTH(2),
         /** Release 0.4.0 had no accounts, and noted when some lane was alive. */
-        EITHER
+        EITHER(3);
+
+        private final int tag;
+
+        Lanes(int tag) {
+            this.tag = tag;
+        }
+
+        @Override
+        public int tag() {
+            return tag;
+        }
     }
 
     /** A bridge that fed the tape, and the number of bridges that its lane then had in all cells. */

@@ -178,7 +178,7 @@ final class BrokerLine {
         Session candidate = call != null ? call.session() : session;
         Reader message = candidate == null ? null : candidate.open(datagram);
         if (candidate != null && message != null) {
-            if (message.peek() == SpeakMessage.TOKEN.ordinal()) {
+            if (message.peek() == SpeakMessage.TOKEN.tag()) {
                 sendToken(candidate);
                 return null;
             }

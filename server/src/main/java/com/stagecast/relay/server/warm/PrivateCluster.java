@@ -131,7 +131,7 @@ final class PrivateCluster implements AutoCloseable {
             loop = MachineLoop.bind(name, ANY_PORT);
         }
         loop.stampArrivals();
-        Address first = loop.address().withPort(loop.address().port() - role.ordinal());
+        Address first = loop.address().withPort(loop.address().port() - role.tag());
         String cell = role == Role.REGISTRY || role == Role.BROKER ? "" : "warm-up";
         loops.put(
                 new Node(
