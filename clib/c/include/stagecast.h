@@ -147,7 +147,13 @@ bool stagecast_read(stagecast_client *player, int16_t sound[STAGECAST_READ_VALUE
 
 bool stagecast_get_stats(stagecast_client *player, stagecast_stats *stats);
 
-/* Encodes and sends the 20 ms that a speaker has just captured. Without the floor they are dropped. */
+/*
+ * Encodes and sends a speaker's next 20 ms. Without the floor they are dropped. capture_ns is when their last sample was
+ * captured, on stagecast_now_ns: take it from the device's timestamp. Their 400 ms count from then.
+ */
+bool stagecast_write_at(stagecast_client *speaker, const int16_t sound[STAGECAST_WRITE_VALUES], int64_t capture_ns);
+
+/* The same for a device that has no timestamps. The sound's age is guessed from the pace of the calls. */
 bool stagecast_write(stagecast_client *speaker, const int16_t sound[STAGECAST_WRITE_VALUES]);
 
 /* The same for an Opus packet of your own, of at most 1,100 bytes and 120 ms. */

@@ -127,6 +127,14 @@ bool stagecast_get_stats(stagecast_client *player, stagecast_stats *stats) {
     return ask_as(STAGECAST_PLAYER, player, request);
 }
 
+bool stagecast_write_at(stagecast_client *speaker, const int16_t sound[STAGECAST_WRITE_VALUES], int64_t capture_ns) {
+    sc_request request = {.call = SC_CALL_WRITE_AT,
+                          .numbers = {capture_ns},
+                          .bytes = sound,
+                          .length = STAGECAST_WRITE_VALUES * sizeof *sound};
+    return ask_as(STAGECAST_SPEAKER, speaker, request);
+}
+
 bool stagecast_write(stagecast_client *speaker, const int16_t sound[STAGECAST_WRITE_VALUES]) {
     sc_request request = {.call = SC_CALL_WRITE, .bytes = sound, .length = STAGECAST_WRITE_VALUES * sizeof *sound};
     return ask_as(STAGECAST_SPEAKER, speaker, request);

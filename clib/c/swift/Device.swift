@@ -23,25 +23,31 @@ final class Device {
             mBytesPerPacket: 2 * channels, mFramesPerPacket: 1, mBytesPerFrame: 2 * channels,
             mChannelsPerFrame: channels, mBitsPerChannel: 16, mReserved: 0)
         let thread = DispatchQueue(label: "stagecast-sound", qos: .userInteractive)
-        let pass = { (audio: AudioQueueRef, buffer: AudioQueueBufferRef) -> Void in
+        let pass = { (audio: AudioQueueRef, buffer: AudioQueueBufferRef, start: AudioTimeStamp?) -> Void in
             let sound = buffer.pointee.mAudioData.assumingMemoryBound(to: Int16.self)
             if !captures {
                 stagecast_read(handle.client, sound)
                 buffer.pointee.mAudioDataByteSize = bytes
             } else if buffer.pointee.mAudioDataByteSize == bytes {
-                stagecast_write(handle.client, sound)
+                if let start, start.mFlags.contains(.hostTimeValid) {
+                    let nowNs = stagecast_now_ns()
+                    let ageS = AVAudioTime.seconds(forHostTime: mach_absolute_time()) - AVAudioTime.seconds(forHostTime: start.mHostTime)
+                    stagecast_write_at(handle.client, sound, nowNs - Int64((ageS - 0.02) * 1e9))
+                } else {
+                    stagecast_write(handle.client, sound)
+                }
             }
             AudioQueueEnqueueBuffer(audio, buffer, 0, nil)
         }
         let status =
             captures
-            ? AudioQueueNewInputWithDispatchQueue(&queue, &format, 0, thread, { audio, buffer, _, _, _ in pass(audio, buffer) })
-            : AudioQueueNewOutputWithDispatchQueue(&queue, &format, 0, thread, pass)
+            ? AudioQueueNewInputWithDispatchQueue(&queue, &format, 0, thread, { audio, buffer, start, _, _ in pass(audio, buffer, start.pointee) })
+            : AudioQueueNewOutputWithDispatchQueue(&queue, &format, 0, thread, { audio, buffer in pass(audio, buffer, nil) })
         try check(status)
         for _ in 0..<Device.buffers {
             var buffer: AudioQueueBufferRef?
             try check(AudioQueueAllocateBuffer(queue!, bytes, &buffer))
-            pass(queue!, buffer!)
+            pass(queue!, buffer!, nil)
         }
         try check(AudioQueueStart(queue!, nil))
     }

@@ -67,6 +67,8 @@ static void bad_arguments_are_refused_by_name(void) {
     REFUSED(stagecast_send(speaker, (uint8_t *) huge, 1101, 20000, 0), "1100");
     REFUSED(stagecast_send(speaker, (uint8_t *) huge, 1, 0, 0), "microseconds");
     CHECK(stagecast_write(speaker, sound));
+    CHECK(stagecast_write_at(speaker, sound, stagecast_now_ns()) && stagecast_write_at(speaker, sound, INT64_MIN));
+    REFUSED(stagecast_write_at(speaker, sound, INT64_MAX), "future");
     stagecast_close(player);
     stagecast_close(speaker);
     stagecast_close(NULL);

@@ -5,14 +5,17 @@ import android.media.AudioFormat;
 import android.media.AudioManager;
 import android.media.AudioRecord;
 import android.media.AudioRecordingConfiguration;
+import android.media.AudioTimestamp;
 import android.media.MediaRecorder;
 import android.os.Build;
 import android.os.Handler;
 import android.os.Looper;
 import android.os.Process;
 import com.stagecast.relay.player.AudioInput;
+import com.stagecast.relay.player.sound.CaptureTimes;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Captures from the input that the phone uses for calls. It belongs to the microphone's capture thread. */
@@ -31,7 +34,10 @@ final class RecordInput implements AudioInput {
             recordingsChanged.set(true);
         }
     };
+    private final AudioTimestamp timestamp = new AudioTimestamp();
     private AudioRecord recorder;
+    private CaptureTimes clock = new CaptureTimes();
+    private long samples;
 
     RecordInput(Context context) throws IOException {
         audio = context.getSystemService(AudioManager.class);
@@ -51,13 +57,24 @@ final class RecordInput implements AudioInput {
             if (result == AudioRecord.ERROR_DEAD_OBJECT) {
                 recorder.release();
                 recorder = newRecorder();
+                clock = new CaptureTimes();
+                samples = 0;
                 result = recorder.read(block, filled, block.length - filled);
             }
             if (result <= 0) {
                 throw new IOException("AudioRecord.read failed with error " + result);
             }
             filled += result;
+            samples += result;
         }
+    }
+
+    @Override
+    public OptionalLong captureNs() {
+        if (recorder.getTimestamp(timestamp, AudioTimestamp.TIMEBASE_MONOTONIC) == AudioRecord.SUCCESS) {
+            clock.onTimestamp(timestamp.framePosition, timestamp.nanoTime);
+        }
+        return clock.captureNs(samples);
     }
 
     @Override

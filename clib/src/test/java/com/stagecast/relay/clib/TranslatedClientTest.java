@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each test judges the core on a JVM in virtual time, and then has the C builds replay the trace, byte for byte. */
@@ -333,6 +334,28 @@ class TranslatedClientTest {
     @KnownIssue("the frames after the stall")
     void norDoesOneWhoseCaptureThreadAloneStoodStillWithOneBlock() {
         aSpeakerThatHasStoodStillSendsNoOldBacklog(false, 1);
+    }
+
+    /** Its capture thread alone stands still, and then writes what its device has kept, and a word that it has held back. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 250})
+    void aSpeakerThatGivesCaptureTimesSendsAllFreshSoundAndNoOld(int kept) {
+        show = new Show(21);
+        SimDevice fan = show.player(show.token("fan"));
+        show.cluster.world().runFor(2 * Timing.SECOND);
+        long stalledNs = show.caster.process.nowNs();
+        show.cluster.world().runFor(6 * Timing.SECOND);
+        long nowNs = show.caster.process.nowNs();
+
+        for (int i = 0; i < kept; i++) {
+            show.caster.call(Call.WRITE_AT, new byte[1920], stalledNs + i * 20 * Timing.MS);
+        }
+        for (int i = 9; i >= 0; i--) {
+            show.caster.call(Call.WRITE_AT, new byte[1920], nowNs - i * 20 * Timing.MS);
+        }
+        show.cluster.world().runFor(Timing.SECOND);
+
+        assertThat(fan.frames).hasSize(10);
     }
 
     @Test

@@ -1,7 +1,6 @@
 package com.stagecast.relay.player;
 
 import com.stagecast.relay.player.sound.Encoder;
-import com.stagecast.relay.player.sound.LiveClock;
 import com.stagecast.relay.player.sound.Loudness;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.speak.Cue;
@@ -9,8 +8,11 @@ import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.Speaker;
 import com.stagecast.relay.sdk.listen.Cause;
+import com.stagecast.relay.sdk.live.LiveClock;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +95,12 @@ public final class Microphone implements AutoCloseable {
                 short[] sound = Encoder.newBlock();
                 input.read(sound);
                 Block block = new Block(sound, wasMuted || muted);
-                for (LiveClock.Dated<Block> each : clock.onRead(block, startNs, System.nanoTime(), false)) {
+                OptionalLong captureNs = input.captureNs();
+                long nowNs = System.nanoTime();
+                List<LiveClock.Dated<Block>> due = captureNs.isPresent()
+                        ? clock.onCaptured(block, startNs, Encoder.PACKET_NS, nowNs, captureNs.getAsLong())
+                        : clock.onRead(block, startNs, Encoder.PACKET_NS, nowNs, false);
+                for (LiveClock.Dated<Block> each : due) {
                     boolean sends = !each.sound().wasMuted && !muted && !closed;
                     byte[] packet = encoder.encode(
                             sends ? each.sound().values : silence); // or the next packet's copy would give it away

@@ -1,8 +1,8 @@
 package com.stagecast.relay.cli.audio;
 
-import com.stagecast.relay.player.sound.LiveClock;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.ogg.OpusReader;
+import com.stagecast.relay.sdk.live.LiveClock;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -62,7 +62,9 @@ interface Pacing {
 
         @Override
         public List<Dated> await(OpusReader.Packet packet) {
-            return clock.onRead(packet, packet.startUs() * 1000, nanoTime.getAsLong(), true).stream()
+            return clock
+                    .onRead(packet, packet.startUs() * 1000, packet.durationUs() * 1000L, nanoTime.getAsLong(), true)
+                    .stream()
                     .filter(each -> each.captureNs() - resumedNs >= 0)
                     .map(each -> new Dated(each.sound(), each.captureNs()))
                     .toList();

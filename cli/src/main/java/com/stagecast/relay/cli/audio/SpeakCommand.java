@@ -2,12 +2,12 @@ package com.stagecast.relay.cli.audio;
 
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.player.sound.Encoder;
-import com.stagecast.relay.player.sound.LiveClock;
 import com.stagecast.relay.player.sound.Loudness;
 import com.stagecast.relay.player.sound.PacketMeter;
 import com.stagecast.relay.recorder.ogg.BadAudioException;
 import com.stagecast.relay.recorder.ogg.OpusReader;
 import com.stagecast.relay.sdk.Speaker;
+import com.stagecast.relay.sdk.live.LiveClock;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,10 +26,13 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "speak",
         description =
-                "Speak a microphone, or an Ogg Opus file or pipe, into a room, at its own pace, once the floor is granted.",
+                "Speak a microphone, an encoder's RTP, or an Ogg Opus file or pipe into a room, once the floor is granted.",
         footer = {
             "",
-            "From another encoder:",
+            "From an encoder on this machine, by RTP:",
+            "  stagecast speak --room final --rtp 5004 &",
+            "  ffmpeg -f pulse -i default -c:a libopus -b:a 32k -f rtp rtp://127.0.0.1:5004",
+            "Or by a pipe:",
             "  ffmpeg -f pulse -i default -c:a libopus -page_duration 20000 \\",
             "    -flush_packets 1 -f ogg - | stagecast speak --room final --live -"
         })
@@ -48,14 +52,26 @@ public final class SpeakCommand implements Callable<Integer> {
     @Option(names = "--microphone", description = "Speak this machine's microphone, until Ctrl-C or the room's end.")
     private boolean microphone;
 
+    @Option(
+            names = "--rtp",
+            paramLabel = "[HOST:]PORT",
+            description = "Speak the Opus that comes by RTP to this port of 127.0.0.1, until Ctrl-C or the room's end.")
+    private @Nullable String rtp;
+
     @Option(names = "--live", description = "Keep up with a live source: skip whatever has waited in the pipe.")
     private boolean live;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean piped = file.equals("-");
-        if (microphone != file.isEmpty()) {
-            throw new IllegalArgumentException("give either a file, or --microphone");
+        if ((microphone ? 1 : 0) + (rtp == null ? 0 : 1) + (file.isEmpty() ? 0 : 1) != 1) {
+            throw new IllegalArgumentException("give either a file, or --microphone, or --rtp");
+        }
+        if (rtp != null) {
+            String url = join.url();
+            String token = join.token(Claims.Access.SPEAKER, "caster");
+            new RtpInput(rtp, spec.commandLine().getErr()).run(url, token);
+            return 0;
         }
         if (microphone) {
             new Capturing(spec.commandLine().getErr()).run(join.url(), join.token(Claims.Access.SPEAKER, "caster"));

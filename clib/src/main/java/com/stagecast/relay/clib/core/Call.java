@@ -12,6 +12,8 @@ public enum Call {
     READ,
     /** No numbers; 20 ms of sound. */
     WRITE,
+    /** The capture time; 20 ms of sound. */
+    WRITE_AT,
     /** The duration in microseconds and the capture time; an Opus packet. */
     SEND,
     /** It is answered with the fields of {@code stagecast_stats}. */

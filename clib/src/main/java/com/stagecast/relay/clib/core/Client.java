@@ -123,6 +123,7 @@ final class Client implements Env {
             case READ -> ((Listening) present).read();
             case STATS -> ((Listening) present).answerStats();
             case WRITE -> ((Speaking) present).write(bytes);
+            case WRITE_AT -> ((Speaking) present).write(bytes, numbers[0]);
             case SEND -> ((Speaking) present).send(bytes, (int) numbers[0], numbers[1]);
             default -> throw new IllegalStateException(call + " is not for a stay");
         }

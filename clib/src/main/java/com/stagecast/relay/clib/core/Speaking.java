@@ -1,7 +1,7 @@
 package com.stagecast.relay.clib.core;
 
 import com.stagecast.relay.player.sound.Encoder;
-import com.stagecast.relay.player.sound.LiveClock;
+import com.stagecast.relay.sdk.live.LiveClock;
 import com.stagecast.relay.player.sound.Loudness;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -50,12 +50,21 @@ final class Speaking implements Stay, SpeakerEvents {
     void write(byte[] sound) {
         long nowNs = watchForStall();
         hasStoodStill |= bursts.isBacklog(nowNs);
-        encodeAndSend(clock.onRead(sound, blocks++ * Encoder.PACKET_NS, nowNs, !hasStoodStill));
+        encodeAndSend(clock.onRead(sound, blocks++ * Encoder.PACKET_NS, Encoder.PACKET_NS, nowNs, !hasStoodStill));
         if (clock.isLate()) {
             send(Encoder.silence(), Encoder.PACKET_US, nowNs - LiveClock.LATE_NS);
         }
         hasStoodStill &= clock.isBehind();
         burstEndsNs = clock.isBehind() ? env.nowNs() + Bursts.END_NS : Long.MAX_VALUE;
+    }
+
+    /** With the device's own time, nothing has to be guessed. */
+    void write(byte[] sound, long captureNs) {
+        long nowNs = env.nowNs();
+        if (captureNs > nowNs + Timing.MAX_AGE_NS) {
+            throw new IllegalArgumentException("capture_ns lies in the future: it must be on stagecast_now_ns");
+        }
+        encodeAndSend(List.of(new LiveClock.Dated<>(sound, Math.min(nowNs, Math.max(captureNs, nowNs - LiveClock.LATE_NS)))));
     }
 
     private void encodeAndSend(List<LiveClock.Dated<byte[]>> due) {

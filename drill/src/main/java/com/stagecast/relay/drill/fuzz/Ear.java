@@ -17,9 +17,13 @@ final class Ear implements ListenerEvents {
     private long lastSequence;
     private long repeats;
     private long frames;
+    private long oldestNs;
 
-    /** @param gapMs the longest time without one of the voices */
-    record Tally(long frames, long repeats, long gapMs) {}
+    /**
+     * @param gapMs the longest time without one of the voices
+     * @param ageMs that of the oldest frame, if the script tells the world's time
+     */
+    record Tally(long frames, long repeats, long gapMs, long ageMs) {}
 
     Ear(World world, Script script) {
         this.world = world;
@@ -36,6 +40,7 @@ final class Ear implements ListenerEvents {
             // A mix is dated by its oldest voice, so its dates may go back within a take.
             boolean jumps = frame.sequence() - lastSequence > Sequencer.MAX_WAITING;
             repeats += jumps && heard.atUs() - Script.FRAME_US / 2 < heardUpToUs ? 1 : 0;
+            oldestNs = Math.max(oldestNs, world.nowNs() - heard.atUs() * 1000);
             heardUpToUs = heard.atUs();
             lastSequence = frame.sequence();
         }
@@ -44,7 +49,8 @@ final class Ear implements ListenerEvents {
     /** Since the last call. */
     Tally tally() {
         IntStream.range(0, heardNs.length).forEach(this::endGap);
-        Tally tally = new Tally(frames, repeats, longestGapNs / Timing.MS);
+        Tally tally = new Tally(frames, repeats, longestGapNs / Timing.MS, oldestNs / Timing.MS);
+        oldestNs = 0;
         frames = 0;
         repeats = 0;
         longestGapNs = 0;

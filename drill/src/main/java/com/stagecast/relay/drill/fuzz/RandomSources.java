@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A seed's schedule for a holder with two sources, on three hosts that fail one at a time. A scenario can describe neither
+ * A seed's schedule for a holder with two sources or {@code speak --rtp}, on three hosts that fail one at a time. A scenario can describe neither
  * second sources nor one-way links, so this plays and judges itself, in the simulation only.
  */
 public final class RandomSources {
@@ -39,16 +39,25 @@ public final class RandomSources {
     private final SimCluster cluster;
     private final Hosts hosts;
     private final Sources.Holder holder;
+    private final Sources sources;
     private final List<Ear> ears = new ArrayList<>();
     private final List<String> violations = new ArrayList<>();
     private final Map<Key, Double> values = new EnumMap<>(Key.class);
+
+    /** For how long the holder's only encoder gave nothing. */
+    private long excusedMs;
 
     private RandomSources(long seed) {
         this.seed = seed;
         dice = new Dice(seed);
         cluster = SimCluster.start(Scale.of(1, Hosts.COUNT, 100), seed);
         hosts = new Hosts(cluster);
-        holder = Sources.Holder.withTwoSources(seed);
+        holder = switch (Math.floorMod(seed, 20)) {
+            case 9 -> Sources.Holder.LOCAL_RTP;
+            case 19 -> Sources.Holder.TWO_LOCAL_RTP;
+            default -> Sources.Holder.withTwoSources(seed);
+        };
+        sources = new Sources(cluster, hosts, ROOM, holder);
     }
 
     public static SeedRun run(long seed) {
@@ -65,7 +74,25 @@ public final class RandomSources {
         for (int i = 0; i < mixerFaults; i++) {
             harmLiveMixer();
         }
-        return new SeedRun(seed, violations.stream().distinct().toList(), values, FAULTS + mixerFaults, 0);
+        sources.encoders.forEach(this::harm);
+        int faults = FAULTS + mixerFaults + sources.encoders.size();
+        return new SeedRun(seed, violations.stream().distinct().toList(), values, faults, 0);
+    }
+
+    private void harm(LocalEncoder encoder) {
+        double forS = dice.anySize(0.2, 8);
+        excusedMs = holder == Sources.Holder.LOCAL_RTP ? (long) (1000 * forS) : 0;
+        String how = dice.oneOf("stalls", "pauses", "restarts");
+        if (how.equals("stalls")) {
+            suffer("speak --rtp stalls", encoder.process::pause, forS, encoder.process::resume);
+            return;
+        }
+        suffer("an encoder " + how, () -> encoder.isCaptureStopped = true, forS, () -> {
+            encoder.isCaptureStopped = false;
+            if (how.equals("restarts")) {
+                encoder.restart();
+            }
+        });
     }
 
     private void harmLiveMixer() {
@@ -94,9 +121,12 @@ public final class RandomSources {
         for (Ear ear : ears) {
             Ear.Tally tally = ear.tally();
             values.merge(Key.DELIVERIES, (double) tally.frames(), Double::sum);
-            values.merge(Key.GAP_MS, (double) tally.gapMs(), Math::max);
-            if (tally.gapMs() > MOST_GAP_MS) {
+            values.merge(Key.GAP_MS, (double) tally.gapMs() - excusedMs, Math::max);
+            if (tally.gapMs() > MOST_GAP_MS + excusedMs) {
                 violations.add(when + "a voice was missing for " + tally.gapMs() + " ms");
+            }
+            if (holder.isLocalRtp() && tally.ageMs() > Timing.MAX_AGE_NS / Timing.MS) {
+                violations.add(when + "sound was played " + tally.ageMs() + " ms after its capture");
             }
             if (tally.repeats() > 0) {
                 violations.add(when + "sound was played twice");
@@ -114,7 +144,6 @@ public final class RandomSources {
 
     private void openRoom() {
         cluster.ok(new Write.CreateRoom(ROOM));
-        Sources sources = new Sources(cluster, hosts, ROOM, holder);
         sources.start(dice);
         while (ears.size() < LISTENERS) {
             SimProcess phone = cluster.client();

@@ -10,12 +10,14 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 
 /** The apps and encoders that speak a {@link Script} in one room. */
 final class Sources {
     final Script script;
+    final List<LocalEncoder> encoders = new ArrayList<>();
     boolean areTalking = true;
 
     private final SimCluster cluster;
@@ -32,11 +34,19 @@ final class Sources {
         STAGE_WITH_A_BACKUP,
         TWO_WAYS,
         TWINS,
-        /** The first of two apps that may take turns. Each other kind has two sources. */
-        APP;
+        /** The first of two apps that may take turns. Each kind above has two sources. */
+        APP,
+        /** One encoder, beside {@code speak --rtp} on a host outside the cluster. */
+        LOCAL_RTP,
+        /** A main and a backup of that kind, on two of the cluster's hosts. */
+        TWO_LOCAL_RTP;
 
         static Holder withTwoSources(long seed) {
-            return values()[Math.floorMod(seed, values().length - 1)];
+            return values()[Math.floorMod(seed, APP.ordinal())];
+        }
+
+        boolean isLocalRtp() {
+            return this == LOCAL_RTP || this == TWO_LOCAL_RTP;
         }
 
         boolean isStage() {
@@ -72,6 +82,8 @@ final class Sources {
         }
         if (holder == Holder.STAGE || holder == Holder.APP) {
             speak(0, Hosts.OUTSIDE, SpeakerOptions.DEFAULT);
+        } else if (holder == Holder.LOCAL_RTP) {
+            takeIn(Hosts.OUTSIDE, false);
         } else {
             int first = dice.whole(0, Hosts.COUNT - 1);
             takeIn(first, false);
@@ -80,8 +92,13 @@ final class Sources {
         }
     }
 
-    /** A source as a voice node makes it for an encoder. */
+    /** A source as a voice node, or {@code speak --rtp}, makes it for an encoder. */
     private void takeIn(int host, boolean isSecond) {
+        if (holder.isLocalRtp()) {
+            String token = cluster.token(name(0), room, Claims.Access.SPEAKER);
+            encoders.add(new LocalEncoder(cluster, spawnOnHost.apply(host), token, script));
+            return;
+        }
         long source = holder == Holder.TWINS ? 1 : 0;
         long app = holder == Holder.TWO_WAYS ? 1 : 0;
         Origin origin = new Origin("host-" + host, app, app != 0 && isSecond);

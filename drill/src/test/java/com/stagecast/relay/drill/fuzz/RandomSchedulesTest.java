@@ -76,6 +76,13 @@ class RandomSchedulesTest {
         assertHeld(RandomSources.run(seed));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {9, 19, 29, 39})
+    @Slow
+    void soIsRtpThatIsTakenInOnItsOwnHost(long seed) {
+        assertHeld(RandomSources.run(seed));
+    }
+
     /** Two mixers that began together have counted the same time, and the one that takes over has an older voice. */
     @Test
     void aMixerThatTakesOverIsNotTakenForTheSameOneNumberedAnew() {

@@ -20,6 +20,11 @@ record RtpPacket(RtpHeader header, byte[] payload, long arrivalNs, int level) {
         }
     }
 
+    /** By how many its sequence number is above another's, which may be a negative number. */
+    int numbersAfter(RtpPacket other) {
+        return (short) (header.sequence() - other.header.sequence());
+    }
+
     /** How much later than another it starts, going by their timestamps. */
     long afterNs(RtpPacket other) {
         return Opus.microsecondsOf(header.timestamp() - other.header.timestamp()) * 1000;

@@ -1,6 +1,5 @@
 package com.stagecast.relay.edge.ingest;
 
-import com.stagecast.relay.edge.ingest.Stragglers.Onset;
 import com.stagecast.relay.edge.rtp.Opus;
 import com.stagecast.relay.edge.rtp.Rtcp;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -14,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * Gives RTP packets what a frame needs: a count, a place on a timeline and a capture time. Two servers that get the same
  * packets give them the same counts and places, whenever each began.
  *
- * <p>A packet that is behind is placed as that, which may have it dropped further on. If it turns out to have begun a new
- * timeline, it is placed again, so a break costs a short delay and no audio.
- *
  * <p>Twins are one source to the brokers, and may be sent a main and a backup encoder under their SSRC. A stream that
  * is not the one on air waits for that one to stop, and then counts on above it.
  */
@@ -24,8 +20,8 @@ final class RtpStream {
     private static final long WRAP = 1 << 16;
     static final long BEHIND_NS = 100 * Timing.MS;
 
-    /** A packet that is further out of line than this was not merely overtaken. */
-    private static final long REORDERED_PACKETS = 25;
+    /** An encoder that sends nothing but used numbers for this long has restarted. */
+    private static final long RESTART_NS = 50 * Timing.MS;
 
     /** An encoder that has sent nothing for this long makes way for another. */
     static final long STOPPED_NS = 200 * Timing.MS;
@@ -33,22 +29,17 @@ final class RtpStream {
     /** Encoders draw their first timestamp at random, out of a day's worth. A twin's is this near to the one on air. */
     private static final long TWINS_APART_US = 1_000_000;
 
-    /** The timestamp in an encoder's reports runs on through its pauses, so it may be this far from its packets'. */
-    private static final long REPORT_APART_US = 60_000_000;
-
     private static final long SHORTEST_PACKET_US = 2500;
     private static final long MOST_HELD = STOPPED_NS / 1000 / SHORTEST_PACKET_US;
 
-    private CaptureClock clock = new CaptureClock();
-    private Route route = new Route();
-    private final Breaks breaks = new Breaks();
-    private final Stragglers stragglers = new Stragglers();
+    private RtpClock clock = new RtpClock();
+
+    /** The last packets, if their numbers have all been used. */
+    private final List<RtpPacket> renumbered = new ArrayList<>();
+
     private final List<RtpPacket> held = new ArrayList<>();
     private @Nullable RtpPacket newest;
     private long highest = -1;
-    private long lastAgeNs;
-    private @Nullable Integer lastTimestamp;
-    private boolean fellBehindAtOnce;
     private boolean beginsAnew;
     private boolean waiting;
     private boolean newEncoder;
@@ -71,21 +62,16 @@ final class RtpStream {
 
     /** How much later the last packet came than its timestamp says. */
     long lagNs() {
-        return lastAgeNs;
+        return clock.lagNs();
     }
 
     /** The sender has answered a check, by the way that its packets take. */
     void onRoundTrip(long roundTripNs) {
-        route.onRoundTrip(roundTripNs, lastAgeNs);
+        clock.onRoundTrip(roundTripNs);
     }
 
-    /** Takes a sender's report, which may be that of another encoder with the same SSRC. */
     void onReport(Rtcp.Sent report, long arrivalNs) {
-        if (lastTimestamp != null
-                && Math.abs(Opus.microsecondsOf(report.timestamp() - lastTimestamp)) > REPORT_APART_US) {
-            return;
-        }
-        route.onReport(arrivalNs, report.wallNs());
+        clock.onReport(report, arrivalNs);
     }
 
     /** {@code missedNs} is for how long another encoder could have been aired, and was not. */
@@ -123,16 +109,16 @@ final class RtpStream {
         long count = highest < 0
                 ? WRAP + packet.header().sequence()
                 : packet.header().indexNear(highest);
-        boolean renumbered = count < 0 || reusesNumber(packet, count);
+        boolean isUsed = count < 0 || reusesNumber(packet, count);
         if (newEncoder && highest >= 0) {
             count += WRAP;
-            renumbered = false;
+            isUsed = false;
         }
         newEncoder = false;
         waiting &= missedNs < STOPPED_NS;
         if (aired != null && isAnothers(aired)) {
             count = packet.header().indexNear(aired.count());
-            renumbered = false;
+            isUsed = false;
             if (isTwin(packet, count, aired)) {
                 waiting = false;
             } else {
@@ -140,33 +126,24 @@ final class RtpStream {
                 count += WRAP; // well clear of the other, should that one come back
             }
         }
-        if (count > highest && stampsAnew(packet)) {
-            route.onRestart();
+        if (!isUsed) {
+            renumbered.clear();
+            date(packet, count, sink);
+            return;
         }
-        long captureNs = clock.date(packet, route.delayNs());
-        long olderNs = route.onPacket(packet.arrivalNs() - captureNs, clock.driftNs());
-        clock.setBack(olderNs);
-        captureNs -= olderNs;
-        lastAgeNs += olderNs;
-
-        long ageNs = packet.arrivalNs() - captureNs;
-        fellBehindAtOnce = ageNs > BEHIND_NS && (fellBehindAtOnce || ageNs - lastAgeNs > BEHIND_NS);
-        Onset slowOnset = breaks.explain(ageNs) ? Onset.IN_BREAKS : Onset.GRADUAL;
-        lastAgeNs = ageNs;
-        lastTimestamp = packet.header().timestamp();
-        if (!renumbered && ageNs <= Math.max(BEHIND_NS, route.delayNs() + Route.JITTER_NS)) {
-            stragglers.clear();
-        } else {
-            Onset onset = renumbered ? Onset.RENUMBERED : fellBehindAtOnce ? Onset.SUDDEN : slowOnset;
-            List<RtpPacket> run = stragglers.add(packet, onset, renumbered || route.allowsSlip(ageNs));
-            if (!run.isEmpty()) {
-                route = renumbered ? new Route() : route;
-                startOver(run, renumbered ? count + WRAP : count, sink);
-                return;
+        renumbered.add(packet);
+        if (packet.arrivalNs() - renumbered.getFirst().arrivalNs() >= RESTART_NS || renumbered.size() == MOST_HELD) {
+            clock.onRestart();
+            for (RtpPacket each : renumbered) {
+                date(each, count + WRAP, sink);
             }
+            renumbered.clear();
         }
-        if (!renumbered) {
-            place(packet, count, captureNs, false, sink);
+    }
+
+    private void date(RtpPacket packet, long nearCount, Consumer<Place> sink) {
+        for (RtpClock.Dated each : clock.date(packet)) {
+            place(each, each.packet().header().indexNear(nearCount), sink);
         }
     }
 
@@ -184,7 +161,7 @@ final class RtpStream {
     /** The next packet is another encoder's. It is counted as it is by a twin that has been waiting with that one. */
     void onNewEncoder() {
         newEncoder = true;
-        route = new Route();
+        clock = new RtpClock();
     }
 
     /** Leaves the encoder that it waits with for this packet's, if that is the one on air. */
@@ -192,9 +169,8 @@ final class RtpStream {
         if (!waiting || aired == null || !isTwin(packet, packet.header().indexNear(aired.count()), aired)) {
             return false;
         }
-        clock = new CaptureClock();
-        route = new Route();
-        stragglers.clear();
+        clock = new RtpClock();
+        renumbered.clear();
         return true;
     }
 
@@ -236,31 +212,15 @@ final class RtpStream {
         return Opus.microsecondsOf(Integer.toUnsignedLong(packet.header().timestamp()));
     }
 
-    /** No route makes the timestamps of later packets run back. */
-    private boolean stampsAnew(RtpPacket packet) {
-        return lastTimestamp != null
-                && Opus.microsecondsOf(packet.header().timestamp() - lastTimestamp) < -TWINS_APART_US;
-    }
-
     private boolean reusesNumber(RtpPacket packet, long count) {
         return newest != null
                 && count <= highest
-                && (count < highest - REORDERED_PACKETS || packet.afterNs(newest) > 0);
+                && (count < highest - RtpClock.REORDERED_PACKETS || packet.afterNs(newest) > 0);
     }
 
-    private void startOver(List<RtpPacket> run, long lastCount, Consumer<Place> sink) {
-        long forgivenNs = clock.restartAt(run.getFirst(), route.delayNs());
-        route.onForgiven(forgivenNs);
-        breaks.onForgiven(forgivenNs);
-        fellBehindAtOnce = false;
-        lastAgeNs = route.delayNs();
-        for (int i = 0; i < run.size(); i++) {
-            RtpPacket packet = run.get(i);
-            place(packet, packet.header().indexNear(lastCount), clock.date(packet, route.delayNs()), i == 0, sink);
-        }
-    }
-
-    private void place(RtpPacket packet, long count, long captureNs, boolean startsOver, Consumer<Place> sink) {
+    private void place(RtpClock.Dated dated, long count, Consumer<Place> sink) {
+        RtpPacket packet = dated.packet();
+        long captureNs = dated.captureNs();
         if (waiting) {
             return;
         }
@@ -272,7 +232,7 @@ final class RtpStream {
                 && unaired < WRAP / 2
                 && (count <= highest + 1
                         || (newest != null && (count - highest) * SHORTEST_PACKET_US * 1000 <= packet.afterNs(newest)));
-        boolean jumped = startsOver || count > highest + (skipped > 0 ? 1 : REORDERED_PACKETS);
+        boolean jumped = dated.resumes() || count > highest + (skipped > 0 ? 1 : RtpClock.REORDERED_PACKETS);
         if (packet.arrivalNs() - captureNs < Timing.MAX_AGE_NS) {
             highestInTime = Math.max(highestInTime, count);
         }
@@ -280,6 +240,6 @@ final class RtpStream {
             highest = count;
             newest = packet;
         }
-        sink.accept(new Place(packet, count, captureNs, clock.hasLeapt() || (jumped && !followsLoss)));
+        sink.accept(new Place(packet, count, captureNs, dated.leaps() || (jumped && !followsLoss)));
     }
 }

@@ -122,7 +122,7 @@ public final class Whip implements Connection.Events {
     }
 
     private void timeRoute(long lagNs) {
-        boolean hasFallenBehind = lagNs > Math.max(RtpStream.BEHIND_NS, checkedLagNs + Route.JITTER_NS);
+        boolean hasFallenBehind = lagNs > Math.max(RtpStream.BEHIND_NS, checkedLagNs + RouteDelay.JITTER_NS);
         if (hasFallenBehind || source.nowNs() >= checkAtNs) {
             checkAfterNs = hasFallenBehind ? QUICK_CHECK_NS : Math.min(2 * checkAfterNs, USUAL_CHECK_NS);
             checkedLagNs = lagNs;

@@ -18,6 +18,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RtpStreamTest {
+    /** 20 ms. */
+    private static final byte[] OPUS = {8};
+
     private final List<RtpStream.Place> places = new ArrayList<>();
     private final RtpStream stream = new RtpStream();
 
@@ -26,15 +29,15 @@ class RtpStreamTest {
         List<RtpStream.Place> atMains = new ArrayList<>();
         List<RtpStream.Place> atTwin = new ArrayList<>();
         RtpStream mains = new RtpStream();
-        RtpPacket last = new RtpPacket(new RtpHeader(false, false, 111, 1000, 0, 1), new byte[0], 0);
-        RtpPacket backup = new RtpPacket(new RtpHeader(false, false, 111, 9000, 48_000_000, 1), new byte[0], 220 * MS);
+        RtpPacket last = new RtpPacket(new RtpHeader(false, false, 111, 1000, 0, 1), OPUS, 0);
+        RtpPacket backup = new RtpPacket(new RtpHeader(false, false, 111, 9000, 48_000_000, 1), OPUS, 220 * MS);
         mains.offer(last, null, 0, atMains::add);
         Aired stopped = new Aired(atMains.getLast().count(), 0, 220 * MS);
 
         mains.onNewEncoder();
         mains.offer(backup, stopped, 220 * MS, atMains::add);
         RtpStream twins = new RtpStream();
-        RtpPacket earlier = new RtpPacket(new RtpHeader(false, false, 111, 8989, 47_989_440, 1), new byte[0], 0);
+        RtpPacket earlier = new RtpPacket(new RtpHeader(false, false, 111, 8989, 47_989_440, 1), OPUS, 0);
         twins.offer(earlier, new Aired(stopped.count(), 0, 0), 0, atTwin::add);
         twins.offer(backup, stopped, 220 * MS, atTwin::add);
 
@@ -68,7 +71,7 @@ class RtpStreamTest {
         send(0, 9, i -> 20L * i);
         RtpHeader afterPause = new RtpHeader(false, false, 111, 10, 90 * 960, 7);
 
-        stream.offer(new RtpPacket(afterPause, new byte[0], 1800 * MS), aired(9, 1500), 0, places::add);
+        stream.offer(new RtpPacket(afterPause, OPUS, 1800 * MS), aired(9, 1500), 0, places::add);
 
         assertThat(places.getLast().count()).isEqualTo(65_536 + 10);
     }
@@ -80,14 +83,12 @@ class RtpStreamTest {
         send(0, 10, i -> 20L * i);
         List<RtpStream.Place> atNew = new ArrayList<>();
         RtpStream newTwin = new RtpStream();
-        RtpPacket first =
-                new RtpPacket(new RtpHeader(false, false, 111, number, 510 * 960, 7), new byte[] {8}, 10_200 * MS);
+        RtpPacket first = new RtpPacket(new RtpHeader(false, false, 111, number, 510 * 960, 7), OPUS, 10_200 * MS);
         stream.offer(first, aired(9, 10_000), 10_000 * MS, places::add);
         newTwin.offer(first, aired(9, 3000), 3000 * MS, atNew::add);
 
         Aired resumed = new Aired(places.getLast().count(), places.getLast().mediaUs(), 0);
-        RtpPacket second =
-                new RtpPacket(new RtpHeader(false, false, 111, number + 1, 511 * 960, 7), new byte[] {8}, 10_220 * MS);
+        RtpPacket second = new RtpPacket(new RtpHeader(false, false, 111, number + 1, 511 * 960, 7), OPUS, 10_220 * MS);
         stream.offer(second, resumed, 0, places::add);
         newTwin.offer(second, resumed, 0, atNew::add);
 
@@ -180,6 +181,37 @@ class RtpStreamTest {
                 .isEqualTo(3000);
     }
 
+    /** Its checks show that no queue is on its route. */
+    @ParameterizedTest
+    @CsvSource({"10, 15, 8", "20, 8, 2", "20, 8, 40", "15, 25, 20"})
+    void norDoTheyIfItsSenderAnswersChecks(int breakMs, int every, int jitterMs) {
+        Random random = new Random(1);
+        long[] lastMs = {0};
+        for (int i = 0; i < 3000; i += 50) {
+            send(
+                    i,
+                    i + 50,
+                    n -> lastMs[0] =
+                            Math.max(lastMs[0], 20L * n + (long) breakMs * (n / every) + random.nextInt(jitterMs)));
+            stream.onRoundTrip((30 + random.nextInt(jitterMs)) * MS);
+        }
+
+        assertThat(fresh().stream().map(RtpStreamTest::number).distinct().count())
+                .isEqualTo(3000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {85, 97})
+    void aQueueThatItsChecksWaitInKeepsItsAge(int percentCarried) {
+        stream.onRoundTrip(30 * MS);
+        for (int i = 0; i < 3000; i += 50) {
+            send(i, i + 50, n -> 2000L * n / percentCarried);
+            stream.onRoundTrip((30 + 2000L * (i + 49) / percentCarried - 20L * (i + 49)) * MS);
+        }
+
+        assertThat(stale()).size().isZero();
+    }
+
     /** So does {@code ffmpeg -re}, until it has made up for its handshake. */
     @Test
     void anEncoderThatRunsFivePercentFastLosesNothing() {
@@ -190,15 +222,13 @@ class RtpStreamTest {
 
     /** As ffmpeg's do when its sound device has paused for 3 s: they leap too far, and then nearly stand still. */
     @Test
-    @KnownIssue("packets in time")
     void timestampsThatOvershootAfterAPauseCostUnder100Ms() {
         Random random = new Random(1);
         for (int i = 0; i < 500; i++) {
             int capturedMs = 20 * i + (i < 100 ? 0 : 3000);
             int aheadMs = i < 100 ? 0 : Math.max(0, 550 - 18 * (i - 100));
             RtpHeader header = new RtpHeader(false, false, 111, i, 48 * (capturedMs + aheadMs), 7);
-            stream.offer(
-                    new RtpPacket(header, new byte[0], (capturedMs + random.nextInt(8)) * MS), null, 0, places::add);
+            stream.offer(new RtpPacket(header, OPUS, (capturedMs + random.nextInt(8)) * MS), null, 0, places::add);
         }
 
         assertThat(fresh().stream().map(RtpStream.Place::count).distinct().count())
@@ -239,7 +269,6 @@ class RtpStreamTest {
 
     /** By chance, this seed's jitter makes the queue's growth look like steps. */
     @Test
-    @KnownIssue("played late")
     void norOneWhoseJitterFeignsBreaks() {
         Random random = new Random(27_385);
         long[] lastMs = {0};
@@ -436,7 +465,6 @@ class RtpStreamTest {
     }
 
     @Test
-    @KnownIssue("played late")
     void aRestartThatReusesNumbersOnASlowRouteIsNotPlayed() {
         reboot(0, -500, i -> i < 150 ? 0 : 1000);
 
@@ -460,7 +488,7 @@ class RtpStreamTest {
                 report(stamp, sentMs - (isBack ? clockBehindMs : 0), arrivalMs);
             }
             RtpHeader header = new RtpHeader(false, false, 111, isBack ? numbersAhead + i : i, stamp * 960, 7);
-            stream.offer(new RtpPacket(header, new byte[0], arrivalMs * MS), null, 0, places::add);
+            stream.offer(new RtpPacket(header, OPUS, arrivalMs * MS), null, 0, places::add);
         }
     }
 
@@ -584,6 +612,6 @@ class RtpStreamTest {
 
     private static RtpPacket packet(int number, long arrivalMs) {
         RtpHeader header = new RtpHeader(false, false, 111, number & 0xffff, number * 960, 7);
-        return new RtpPacket(header, new byte[0], arrivalMs * MS);
+        return new RtpPacket(header, OPUS, arrivalMs * MS);
     }
 }

@@ -1,4 +1,4 @@
-package com.stagecast.relay.player.sound;
+package com.stagecast.relay.sdk.live;
 
 import static com.stagecast.relay.protocol.wire.Timing.MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Twenty seconds of a microphone, in blocks of 20 ms. */
 class LiveClockTest {
     private static final int BLOCKS = 1000;
+    private static final long BLOCK_NS = 20 * MS;
 
     @ParameterizedTest
     @CsvSource({"1, 0", "1, 5", "5, 30", "25, 150"})
@@ -64,6 +65,19 @@ class LiveClockTest {
         assertThat(sent).isGreaterThan(600);
     }
 
+    @Test
+    void itDoesIfItsDeviceSaysWhenItWasCaptured() {
+        LiveClock<Integer> clock = new LiveClock<>();
+        for (int i = 0; i < BLOCKS; i++) {
+            long readMs = i < 100 ? 20L * i : Math.max(20L * i, 7000 + 20L * Math.min(i - 100, 4));
+
+            List<LiveClock.Dated<Integer>> due = clock.onCaptured(i, i * BLOCK_NS, BLOCK_NS, readMs * MS, i * BLOCK_NS);
+
+            assertThat(due)
+                    .isEqualTo(readMs - 20L * i < 400 ? List.of(new LiveClock.Dated<>(i, i * BLOCK_NS)) : List.of());
+        }
+    }
+
     /** A capture gives phrases of 2.5 s in blocks of 100 ms, and ffmpeg cuts those anew, so the delay is a sawtooth. */
     @Test
     @KnownIssue("blocks sent")
@@ -74,7 +88,7 @@ class LiveClockTest {
             long samplesRead = (960L * (i + 1) + 4095) / 4096 * 4096;
             long captured = (samplesRead + 4799) / 4800;
             long readMs = 100 * captured + 1000 * ((captured - 1) / 25);
-            sent += clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, true).size();
+            sent += clock.onRead(i, i * BLOCK_NS, BLOCK_NS, readMs * MS, true).size();
         }
 
         assertThat(sent).as("blocks sent").isGreaterThan(BLOCKS - 5 * 8); // less than 100 ms of each phrase is lost
@@ -89,7 +103,7 @@ class LiveClockTest {
         long sent = 0;
         for (int i = 0; i < 100 * burst; i++) {
             long readMs = 20L * burst * (i / burst) + (i < lossAt ? 0 : lostMs);
-            for (LiveClock.Dated<Integer> each : clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, false)) {
+            for (LiveClock.Dated<Integer> each : clock.onRead(i, i * BLOCK_NS, BLOCK_NS, readMs * MS, false)) {
                 sent += each.sound() >= lossAt && each.sound() / burst == i / burst ? 1 : 0;
             }
         }
@@ -105,7 +119,7 @@ class LiveClockTest {
         for (int i = 0; i < 2500; i++) {
             long readMs = i < 100 ? 20L * i : Math.max(20L * i, 4000 + 19L * (i - 100));
 
-            clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, mayHavePaused);
+            clock.onRead(i, i * BLOCK_NS, BLOCK_NS, readMs * MS, mayHavePaused);
 
             if (i < 140 || i > 2150) {
                 assertThat(clock.isLate()).as("block %d", i).isFalse();
@@ -121,7 +135,7 @@ class LiveClockTest {
         for (int i = 0; i < BLOCKS; i++) {
             long readMs = i < 500 ? 20L * i + i / 5 * 3000L : Math.max(20L * i + 297_000, 312_000);
 
-            clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, true);
+            clock.onRead(i, i * BLOCK_NS, BLOCK_NS, readMs * MS, true);
 
             assertThat(clock.isLate()).as("block %d", i).isFalse();
         }
@@ -137,7 +151,7 @@ class LiveClockTest {
         for (int i = 0; i < 500 + stallMs / (20 - everyMs); i++) {
             long readMs = i < 100 ? 20L * i : Math.max(20L * i, 2000 + stallMs + (long) everyMs * (i - 100));
 
-            List<LiveClock.Dated<Integer>> due = clock.onRead(i, i * Encoder.PACKET_NS, readMs * MS, true);
+            List<LiveClock.Dated<Integer>> due = clock.onRead(i, i * BLOCK_NS, BLOCK_NS, readMs * MS, true);
 
             wasLate |= clock.isLate();
             isBack |= wasLate && !due.isEmpty();
@@ -157,7 +171,7 @@ class LiveClockTest {
         int sent = 0;
         for (int i = 0; i < BLOCKS; i++) {
             for (LiveClock.Dated<Integer> each :
-                    clock.onRead(i, i * Encoder.PACKET_NS, readMs.applyAsLong(i) * MS, false)) {
+                    clock.onRead(i, i * BLOCK_NS, BLOCK_NS, readMs.applyAsLong(i) * MS, false)) {
                 assertThat(each.captureNs() / MS - capturedMs.applyAsLong(each.sound()))
                         .as("block %d", each.sound())
                         .isBetween(0L, 20L);
