@@ -191,6 +191,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A crowd whose audio is dropped](decisions/a-deaf-crowd.md)
 - [Simulated listeners on a core that is stolen](decisions/listeners-on-a-stolen-core.md)
 - [A rig that no single thread can hold up](decisions/a-steadier-rig.md)
+- [A listeners' host that is starved has stalled](decisions/a-starved-host-has-stalled.md)
 - [A large simulation runs on islands](decisions/simulation-on-islands.md)
 - [A review of the tests that were eased for 0.4.0](decisions/review-of-eased-tests.md)
 - [A review of the tests that were changed for 0.6.0](decisions/review-of-changed-tests-for-0.6.0.md)
@@ -241,6 +242,8 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Cells, the final and the push on real machines, for 0.6.0](measurements/cells-and-finals-of-0.6.0.md)
 - [One full cell with a fifth of its listeners in browsers](measurements/one-cell-with-browsers.md)
 - [A spare takes over many rooms, and the night's hosts](measurements/taking-over-many-rooms.md)
+- [What the stolen time of rented machines is](measurements/what-stolen-time-is.md)
+- [The night on real machines, for 0.6.0](measurements/the-night-on-0.6.0.md)
 
 ## Bugs
 

@@ -36,4 +36,19 @@ class StallWatchTest {
             assertThat(watch.takeWorstNs()).isEqualTo(300 * MS);
         }
     }
+
+    @Test
+    void halfASecondWithHalfOfTheCoresStolenIsAStallButNoBusyHostIs() throws IOException {
+        int[] stolenOf800Ms = {0, 390, 390, 390, 390, 390, 0, 0, 0, 0, 400, 400, 400, 400, 400, 400, 0, 0, 800, 0, 0};
+        StallWatch watch = new StallWatch(() -> 0);
+        watch.close();
+
+        long stolenMs = 0;
+        for (int i = 0; i < stolenOf800Ms.length; i++) {
+            stolenMs += stolenOf800Ms[i];
+            watch.onCoreTimes(i * 100 * MS, new CoreTimes(800 * i - stolenMs, 0, 0, stolenMs));
+        }
+
+        assertThat(watch.stalls()).containsExactly(new Span(900 * MS, 1500 * MS));
+    }
 }
