@@ -12,6 +12,10 @@ groups:
         for: 30s
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} is not ready; its /readyz says why"}
+      - alert: WrongBuild
+        expr: max by (node) (stagecast_standing_aside) == 1
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} is too old or too new for the level in force, and does no work"}
       - alert: NodeRestarting
         expr: resets(stagecast_uptime_ms[10m]) >= 3
         labels: {severity: ticket}

@@ -11,11 +11,16 @@ export interface Drainable {
 
 export interface Cell extends Drainable {
   weight: number;
+  level: number;
   /** Only the console says `joining`. */
   canary?: "joining" | "none" | "idle" | "quiet" | "hearing" | "deaf";
 }
 
 export interface Node extends Drainable {
+  build: string;
+  lowest_level: number;
+  highest_level: number;
+  fit: "unknown" | "fits" | "too_old" | "too_new";
   roles: string[];
   cell: string;
   lane: string;
@@ -36,6 +41,7 @@ export interface Cluster {
   rooms: number;
   barriers: number;
   drain_revision: number;
+  upgrade: { level: number; next: "none" | "replace" | "start" | "upgrade" | "raise"; advice: string };
   cells: Cell[];
   slots: Slot[];
   nodes: Node[];

@@ -1,5 +1,5 @@
 import type { Cell, Cluster, Node, Slot } from "./api.js";
-import { drainControl, isCounted, isJoining, isStopped } from "./drains.js";
+import { drainControl, isCounted, isJoining, isStopped, standsAside } from "./drains.js";
 import { find } from "./page.js";
 import { seated } from "./seats.js";
 import { type Column, count, fill, toned, verdict } from "./table.js";
@@ -28,6 +28,7 @@ function cellColumns(cluster: Cluster): Column<Cell>[] {
     ],
     ["Listeners", (cell) => seated(cell, cluster)],
     ["Weight", (cell) => cell.weight],
+    ["Level", (cell) => cell.level],
     ["", (cell) => drainControl(cell, cluster)],
   ];
 }
@@ -48,12 +49,17 @@ function slotColumns({ nodes }: Cluster): Column<Slot>[] {
   ];
 }
 
+function buildOf({ build, lowest_level: lowest, highest_level: highest }: Node): string {
+  return build && `${build}, ${lowest === highest ? `level ${lowest}` : `levels ${lowest} to ${highest}`}`;
+}
+
 function nodeColumns(cluster: Cluster): Column<Node>[] {
   const vital = (show: (vitals: Node["vitals"]) => string | number | HTMLElement) => (node: Node) => {
     if (!node.roles.includes("voice") || node.health !== "up") return "";
     return isCounted(node, cluster) ? show(node.vitals) : "?";
   };
   const health = (node: Node) => {
+    if (standsAside(node)) return verdict(false, node.fit.replace("_", " "));
     if (isJoining(node)) return toned("warn", "joining");
     return isStopped(node) ? toned("warn", "stopped") : verdict(node.health === "up", node.health);
   };
@@ -64,6 +70,7 @@ function nodeColumns(cluster: Cluster): Column<Node>[] {
     ["Roles", (node) => node.roles.join(", ")],
     ["Cell", (node) => node.cell],
     ["Address", (node) => node.address],
+    ["Build", buildOf],
     ["Listeners", (node) => seated(node, cluster)],
     ["Feed", vital(({ fed }) => verdict(fed, fed ? "alive" : "dead"))],
     ["Load", vital(({ load_percent }) => `${load_percent}%`)],
@@ -81,6 +88,7 @@ export function showCluster(cluster: Cluster): void {
     count(cluster.rooms, "room"),
     `${count(cluster.barriers, "barrier")} pending`,
     `leader ${cluster.leader}`,
+    `level ${cluster.upgrade.level}`,
   ].join(" · ");
   const wellLast = [...cluster.nodes].sort((a, b) => Number(a.health === "up") - Number(b.health === "up"));
   fill(find("#cells"), cellColumns(cluster), cluster.cells);

@@ -17,6 +17,11 @@ export function isJoined({ name }: Node): boolean {
   return /^joined-[0-9a-f]{24}$/.test(name);
 }
 
+/** Its build lacks the level in force, so it runs and does no work. */
+export function standsAside({ fit }: Node): boolean {
+  return fit === "too_old" || fit === "too_new";
+}
+
 /** Whether it is down because its drain has ended. */
 export function isStopped(node: Node): boolean {
   const mayHaveEnded = node.drain_by_ms <= Date.now() || isJoined(node);

@@ -1,6 +1,6 @@
 import type { Cluster, Overview, Recording, RoomNow } from "./api.js";
 import { isOverBitrate, USUAL_KBIT } from "./bitrate.js";
-import { isCounted, isJoined, isStopped, progress } from "./drains.js";
+import { isCounted, isJoined, isStopped, progress, standsAside } from "./drains.js";
 import { legible } from "./names.js";
 import { find } from "./page.js";
 import { hasFreeSeat } from "./seats.js";
@@ -56,6 +56,7 @@ function faults(cluster: Cluster, { dead_air, unusual, silent_cells }: Overview)
   return [
     ...(cells.some(hasFreeSeat) ? [] : [`Nobody can join: ${noSeat}.`]),
     ...dead,
+    ...(cluster.upgrade.next === "replace" ? [cluster.upgrade.advice] : []),
     ...(more.length === 0 ? [] : [`Dead air in smaller rooms too, such as ${more.slice(0, NAMED).join(", ")}.`]),
     ...lostVoices(unusual),
     ...about(
@@ -75,7 +76,7 @@ function faults(cluster: Cluster, { dead_air, unusual, silent_cells }: Overview)
     ),
     ...about(
       nodes,
-      (node) => node.health === "down" && !isStopped(node),
+      (node) => node.health === "down" && !isStopped(node) && !standsAside(node),
       (names) => `Down: ${names}.`,
     ),
     ...about(
@@ -95,7 +96,9 @@ function faults(cluster: Cluster, { dead_air, unusual, silent_cells }: Overview)
 }
 
 function notes(cluster: Cluster, { unusual }: Overview): string[] {
+  const { next, advice } = cluster.upgrade;
   return [
+    ...(next === "none" || next === "replace" ? [] : [`An upgrade is under way. ${advice}`]),
     ...about(
       cluster.nodes,
       (node) => node.vitals.load_percent > SATURATED_PERCENT,

@@ -214,6 +214,22 @@ test("the console shows the neighbours of a dead directory as up, and says what 
   await page.locator("#rooms tr", { hasText: room }).getByText("at least 1").waitFor();
 });
 
+test("it shows each node's build, the level, and what an upgrade needs next", async (t) => {
+  const page = await logIn(t);
+  await onScreen(page, "#summary", "level 1");
+  const json = JSON.parse(await cluster.run("cluster", "status", "--json"));
+  const node = json.nodes.find(({ name }: { name: string }) => name === "cell-1-1");
+  const row = page.locator("#nodes tr", { hasText: node.name });
+  await row.getByText(`${node.build}, level 1`).waitFor();
+
+  Object.assign(node, { health: "down", fit: "too_old" });
+  Object.assign(json.upgrade, { next: "replace", advice: "Too old or too new, and doing no work: cell-1-1." });
+  await page.route("**/v1/cluster", (route) => route.fulfill({ json }));
+
+  await onScreen(page, "#troubles", json.upgrade.advice);
+  await row.getByText("too old").waitFor();
+});
+
 test("the console keeps the figures of a server whose neighbour is out of its directory's reach", async (t) => {
   const page = await logIn(t);
   await onScreen(page, "#troubles", "Nothing is wrong");

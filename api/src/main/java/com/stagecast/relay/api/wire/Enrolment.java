@@ -1,6 +1,7 @@
 package com.stagecast.relay.api.wire;
 
 import com.stagecast.relay.control.registry.fleet.Joiners;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.env.Address;
 import java.util.List;
 
@@ -11,6 +12,7 @@ import java.util.List;
  * @param machine empty to let the registry tell it from the address
  * @param edgeUrl where browsers reach it, or empty if they cannot
  * @param privateAddress the IP at which other nodes reach it, or empty
+ * @param levels of its build. A later build may add fields here and to the grant, but must do without them
  */
 public record Enrolment(
         String secret,
@@ -21,7 +23,8 @@ public record Enrolment(
         String machine,
         int seats,
         String edgeUrl,
-        String privateAddress) {
+        String privateAddress,
+        Levels levels) {
     public static final String PATH = "/v1/enrolments";
 
     public static final String AUTHORITY_PATH = PATH + "/authority/{nonce}";
@@ -37,6 +40,7 @@ public record Enrolment(
      * All that a host of the cluster file has in its files.
      *
      * @param starting whether the registry has yet to hear that it is serving
+     * @param levels of the member's build
      */
     public record Grant(
             String name,
@@ -46,5 +50,6 @@ public record Enrolment(
             String identity,
             File clusterToml,
             File jwks,
-            File authority) {}
+            File authority,
+            Levels levels) {}
 }

@@ -7,6 +7,7 @@ import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.cli.cluster.KeysCommand;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
+import com.stagecast.relay.control.ops.Upgrade;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Joined;
@@ -71,6 +72,9 @@ public final class ClusterCommand {
     void status(@Mixin Api api) throws IOException {
         ClusterInfo cluster = api.call(new Read.GetCluster());
         api.print(cluster, ClusterCommand::blankWhatDoesNotApply);
+        if (cluster.upgrade().next() != Upgrade.Step.NONE) {
+            api.note(cluster.upgrade().advice());
+        }
         for (Lane lane : Lane.values()) {
             if (cluster.nodes().stream()
                             .filter(node -> node.roles().contains(Role.BROKER) && node.lane() == lane)
@@ -267,11 +271,17 @@ public final class ClusterCommand {
 
     /** The API gives every node a lane and vitals, whatever its roles. */
     static void blankWhatDoesNotApply(JsonNode cluster) {
+        if (cluster.path("upgrade") instanceof ObjectNode upgrade) {
+            upgrade.remove(List.of("advice", "waiting_for"));
+        }
         for (JsonNode node : cluster.path("nodes")) {
             List<String> roles =
                     node.path("roles").valueStream().map(JsonNode::asText).toList();
             if (!roles.contains("broker") && !roles.contains("bridge")) {
                 ((ObjectNode) node).put("lane", "");
+            }
+            if (node.path("highest_level").asInt() == 0) {
+                ((ObjectNode) node).put("lowest_level", "").put("highest_level", "");
             }
             if (!roles.contains("voice")) {
                 node.path("vitals").properties().forEach(field -> field.setValue(TextNode.valueOf("")));

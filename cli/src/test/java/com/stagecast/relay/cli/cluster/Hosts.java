@@ -1,6 +1,7 @@
 package com.stagecast.relay.cli.cluster;
 
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -112,7 +113,16 @@ final class Hosts implements AutoCloseable {
     }
 
     void start(String name) throws IOException {
-        running.put(name, RunningNode.start(home(name), name, Hooks.NONE));
+        start(name, Levels.OWN);
+    }
+
+    void start(String name, Levels ofBuild) throws IOException {
+        running.put(name, RunningNode.start(home(name), name, new Hooks() {
+            @Override
+            public Levels levels() {
+                return ofBuild;
+            }
+        }));
     }
 
     void stop(String name) {

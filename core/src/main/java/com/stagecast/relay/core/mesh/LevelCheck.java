@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * that are heard agree, so no one faulty node can stop its followers.
  */
 public final class LevelCheck {
-    public static final String CLUSTER_GAUGE = "cluster_level";
-    public static final String CELL_GAUGE = "cell_level";
+    private static final String CLUSTER_GAUGE = "cluster_level";
+    private static final String CELL_GAUGE = "cell_level";
+    private static final String ASIDE_GAUGE = "standing_aside";
 
     private final Levels own;
     private final String cell;
@@ -67,6 +68,14 @@ public final class LevelCheck {
     public void govern(ReplicatedLog member, ReplicatedState records) {
         log = member;
         ofRecords = records::level;
+    }
+
+    /** What {@link #trouble} says, for any thread that has the role's counters. */
+    public static String troubleShownIn(Counters role, Levels own) {
+        return role.get(ASIDE_GAUGE).value() == 0
+                ? ""
+                : own.trouble((int) role.get(CLUSTER_GAUGE).value(), (int)
+                        role.get(CELL_GAUGE).value());
     }
 
     public NodeBuild build() {
@@ -146,7 +155,7 @@ public final class LevelCheck {
         }
         counters.get(CLUSTER_GAUGE).set(inForce.ofCluster());
         counters.get(CELL_GAUGE).set(inForce.ofCell());
-        counters.get("standing_aside").set(fit.standsAside() ? 1 : 0);
+        counters.get(ASIDE_GAUGE).set(fit.standsAside() ? 1 : 0);
     }
 
     private InForce find(InForce byCatalog) {

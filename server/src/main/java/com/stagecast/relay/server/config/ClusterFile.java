@@ -5,6 +5,7 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.wire.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -86,6 +87,10 @@ public record ClusterFile(
 
     private static ClusterFile parse(String toml, HostNames names) {
         ClusterFile file = Table.parse(toml, top -> {
+            // A later build takes its new keys only beside this one, so that they do not stop a host which goes back.
+            if (top.whole("format", Levels.FIRST, Levels.FIRST, Integer.MAX_VALUE) > Levels.OWN.highest()) {
+                top.passOverUnknownKeys();
+            }
             top.allow(List.of("development", "catalog_mib", "recordings", "node"));
             return new ClusterFile(
                     top.tables("node", in -> NodeTable.read(in, names)),

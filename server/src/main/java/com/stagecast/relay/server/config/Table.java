@@ -24,9 +24,11 @@ public final class Table {
 
     private final JsonNode node;
     private final String path;
+    private boolean isForLaterBuild;
     private final Set<String> asked = new TreeSet<>();
 
-    private Table(JsonNode node, String path) {
+    private Table(JsonNode node, String path, boolean isForLaterBuild) {
+        this.isForLaterBuild = isForLaterBuild;
         this.node = node;
         this.path = path;
     }
@@ -45,7 +47,7 @@ public final class Table {
     /** Hands the top table to the reader. Each problem is a {@link BadFileException}. */
     public static <T> T parse(String toml, Function<Table, T> reader) {
         try {
-            return read(new TomlMapper().readTree(toml.replaceFirst("^\uFEFF", "")), "", reader);
+            return read(new TomlMapper().readTree(toml.replaceFirst("^\uFEFF", "")), "", false, reader);
         } catch (JacksonException e) {
             String where =
                     e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
@@ -54,17 +56,22 @@ public final class Table {
     }
 
     static <T> T of(Map<String, Object> values, Function<Table, T> reader) {
-        return read(new TomlMapper().valueToTree(values), "", reader);
+        return read(new TomlMapper().valueToTree(values), "", false, reader);
     }
 
-    private static <T> T read(JsonNode node, String path, Function<Table, T> reader) {
+    private static <T> T read(JsonNode node, String path, boolean isForLaterBuild, Function<Table, T> reader) {
         if (!node.isObject() && !node.isMissingNode()) {
             throw new BadFileException(path + " must be a table, not " + node);
         }
-        Table table = new Table(node, path.isEmpty() ? "" : path + ".");
+        Table table = new Table(node, path.isEmpty() ? "" : path + ".", isForLaterBuild);
         T value = reader.apply(table);
         table.refuseUnknownKeys();
         return value;
+    }
+
+    /** From now on, here and in the tables below, a key that this build does not know is passed over. */
+    void passOverUnknownKeys() {
+        isForLaterBuild = true;
     }
 
     /** Names all of its keys beforehand, so that a misspelt one is reported as such rather than as a missing one. */
@@ -98,14 +105,18 @@ public final class Table {
     }
 
     public <T> T table(String key, Function<Table, T> reader) {
-        return read(get(key), path + key, reader);
+        return read(get(key), path + key, isForLaterBuild, reader);
     }
 
     public <T> List<T> tables(String key, Function<Table, T> reader) {
         List<T> values = new ArrayList<>();
         for (JsonNode element : list(key)) {
             JsonNode name = element.path("name");
-            values.add(read(element, path + key + "[" + (name.isTextual() ? name : values.size() + 1) + "]", reader));
+            values.add(read(
+                    element,
+                    path + key + "[" + (name.isTextual() ? name : values.size() + 1) + "]",
+                    isForLaterBuild,
+                    reader));
         }
         return List.copyOf(values);
     }
@@ -183,7 +194,7 @@ public final class Table {
 
     private void refuseUnknownKeys() {
         for (String key : keys()) {
-            if (!asked.contains(key)) {
+            if (!asked.contains(key) && !isForLaterBuild) {
                 throw new BadFileException(
                         "unknown key " + path + key + "; the keys here are " + String.join(", ", asked));
             }

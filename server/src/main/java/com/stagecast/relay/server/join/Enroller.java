@@ -10,6 +10,7 @@ import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.host.http.Request;
 import com.stagecast.relay.host.http.Response;
 import com.stagecast.relay.host.http.Routes;
@@ -87,7 +88,7 @@ public final class Enroller {
                     ? token.get().faultFor(asked, keys, System.currentTimeMillis())
                     : JoinToken.refusal(Problem.UNAUTHENTICATED, "is missing or damaged");
             CompletableFuture<Answer<Node>> listed = new CompletableFuture<>();
-            env.post(() -> joiners.enrol(asked, enrolment.phase(), tokenFault, listed::complete));
+            env.post(() -> joiners.enrol(asked, enrolment.levels(), enrolment.phase(), tokenFault, listed::complete));
             return listed.thenApplyAsync(answer ->
                     answer instanceof Answer.Ok<Node>(Node server) ? new Answer.Ok<>(grant(server, keys)) : answer);
         } catch (RefusedException e) {
@@ -104,7 +105,8 @@ public final class Enroller {
                 NodeKeys.encode(keys.keysOf(server)),
                 files.clusterToml().get(),
                 files.jwks().get(),
-                files.authority());
+                files.authority(),
+                Levels.OWN);
     }
 
     private KeyHistory keys() {
@@ -128,7 +130,9 @@ public final class Enroller {
             return Optional.ofNullable(Json.MAPPER.readValue(body, Enrolment.class))
                     .orElseThrow(IOException::new);
         } catch (IOException e) {
-            throw new RefusedException(Problem.INVALID, "the body is not an enrolment with all of its fields");
+            throw new RefusedException(
+                    Problem.INVALID,
+                    "the body is not an enrolment with all of its fields. A server of release 0.5.0 or before is too old for this cluster");
         }
     }
 

@@ -1,9 +1,11 @@
 package com.stagecast.relay.server.join;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.stagecast.relay.api.wire.Enrolment;
 import com.stagecast.relay.api.wire.ErrorBody;
 import com.stagecast.relay.api.wire.Json;
+import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.protocol.secure.Trust;
 import java.io.IOException;
@@ -143,6 +145,14 @@ final class EnrolmentClient {
             throw e;
         }
         if (response.statusCode() == 200) {
+            JsonNode grant = Json.MAPPER.readTree(response.body());
+            if (grant.has("identity") && !grant.has("levels")) {
+                throw new RefusedException(
+                        Problem.CONFLICT,
+                        "this server is too new: " + member
+                                + " runs release 0.5.0 or before. Start it with the cluster's release, or upgrade the cluster first");
+            }
+
             return new Granted(
                     Json.MAPPER.readValue(response.body(), Enrolment.Grant.class),
                     member,

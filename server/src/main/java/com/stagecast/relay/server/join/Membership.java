@@ -8,6 +8,7 @@ import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.core.KeySet;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.host.http.TlsFiles;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Keys;
@@ -290,7 +291,8 @@ public final class Membership implements KeySource, AutoCloseable {
                 node.machine(),
                 node.seats(),
                 node.edgeUrl(),
-                node.privateAddress());
+                node.privateAddress(),
+                Levels.OWN);
     }
 
     /** The cluster's authority signs nothing for a joined server, since a token's bearer could then name the registry's address. */

@@ -2,6 +2,8 @@ package com.stagecast.relay.server.node;
 
 import com.stagecast.relay.core.Build;
 import com.stagecast.relay.core.NodeGauges;
+import com.stagecast.relay.core.level.Levels;
+import com.stagecast.relay.core.mesh.LevelCheck;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.http.Response;
 import com.stagecast.relay.host.http.Routes;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -27,6 +30,13 @@ final class Health {
     private final Map<String, BooleanSupplier> liveness = new ConcurrentSkipListMap<>();
     private final Map<String, BooleanSupplier> readiness = new ConcurrentSkipListMap<>();
     private final Map<String, Supplier<String>> troubles = new ConcurrentSkipListMap<>();
+
+    private final List<Counters> roles = new CopyOnWriteArrayList<>();
+    private final Levels levels;
+
+    Health(Levels levels) {
+        this.levels = levels;
+    }
 
     /** Counters for a thread that is not a role's. */
     Counters counters(String name) {
@@ -57,7 +67,28 @@ final class Health {
         troubles.put(part, trouble);
     }
 
+    /** For a role that has links to other nodes. */
+    void watchLevel(Counters role) {
+        roles.add(role);
+    }
+
+    /** Why the node's build cannot work in its cluster, or the empty text. */
+    String levelTrouble() {
+        return roles.stream()
+                .map(role -> LevelCheck.troubleShownIn(role, levels))
+                .filter(text -> !text.isEmpty())
+                .findFirst()
+                .map(text -> "this node " + text)
+                .orElse("");
+    }
+
+    /** A node that is too old or too new says only that, since all else follows from it. */
     List<String> whyNotReady() {
+        String ofLevel = levelTrouble();
+        if (!ofLevel.isEmpty()) {
+            return List.of(ofLevel);
+        }
+
         List<String> problems = new ArrayList<>(failing(readiness));
         troubles.forEach((part, trouble) -> {
             String text = trouble.get();
@@ -71,7 +102,11 @@ final class Health {
     /** Nobody here can tell a node that is stopped from one to which the network does not lead. */
     private List<String> withCauses(List<String> problems) {
         List<String> lines = new ArrayList<>(problems);
-        if (!problems.isEmpty()) {
+        if (!problems.isEmpty() && levelTrouble().isEmpty()) {
+            VersionWatch.refusedIn(roles)
+                    .filter(kind -> kind.endsWith("node"))
+                    .map(VersionWatch::sentence)
+                    .forEach(lines::add);
             counters.forEach((role, its) -> {
                 addUnreachable(lines, role, "UDP", NodeGauges.shownIn(its, NodeGauges.UNREACHABLE_BY_UDP));
                 addUnreachable(lines, role, "TCP", NodeGauges.shownIn(its, NodeGauges.UNREACHABLE_BY_TCP));
@@ -124,6 +159,8 @@ final class Health {
         Runtime runtime = Runtime.getRuntime();
         Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
         process.get("build_info:" + Build.VERSION).set(1);
+        process.get("build_lowest_level").set(levels.lowest());
+        process.get("build_highest_level").set(levels.highest());
         process.get("ready").set(whyNotReady().isEmpty() ? 1 : 0);
         process.get("cpu_ms_total").set(cpu.toMillis());
         process.get("uptime_ms").set(ManagementFactory.getRuntimeMXBean().getUptime());

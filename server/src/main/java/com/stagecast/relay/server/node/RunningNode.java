@@ -83,7 +83,7 @@ public final class RunningNode implements AutoCloseable {
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final CompletableFuture<Void> toldToLeave = new CompletableFuture<>();
     private final CompletableFuture<Void> hasLeft = new CompletableFuture<>();
-    private final Health health = new Health();
+    private final Health health;
     private final ClusterDir dir;
     private final EdgeUrls edgeUrls;
     private final NodeConfig config;
@@ -103,6 +103,7 @@ public final class RunningNode implements AutoCloseable {
             throws IOException {
         this.dir = dir;
         this.hooks = hooks;
+        health = new Health(hooks.levels());
         this.config = config;
         String name = config.name();
         clusterFile = cluster;
@@ -302,6 +303,7 @@ public final class RunningNode implements AutoCloseable {
                 memory.follow(loop.counters().get("catalog_version"));
             }
             health.watch(label(role), loop);
+            health.watchLevel(loop.counters());
             Counter caughtUp = loop.counters().get(CatalogFeed.CAUGHT_UP_GAUGE);
             health.readyWhen(label(role) + " has not caught up with the catalog", () -> caughtUp.value() > 0);
             if (role == Role.BROKER || role == Role.BRIDGE) {
@@ -321,8 +323,7 @@ public final class RunningNode implements AutoCloseable {
             clusterToml = new Enrolment.File(file.toToml(), dir.describedAtMs());
             edgeUrls.follow(file);
         }));
-        var _ = timer("versions")
-                .scheduleWithFixedDelay(new VersionWatch(() -> counters().values()), 5, 5, TimeUnit.SECONDS);
+        var _ = timer("versions").scheduleWithFixedDelay(new VersionWatch(health), 1, 2, TimeUnit.SECONDS);
         keep(HttpServer.start(config.bindOf(Service.METRICS), null, health.routes(config), new Counters()));
     }
 

@@ -8,6 +8,7 @@ import com.stagecast.relay.api.wire.Enrolment;
 import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Identity;
 import com.stagecast.relay.protocol.secure.SigningKey;
@@ -64,8 +65,8 @@ class EnrolmentClientTest {
             Thread.ofVirtual().start(answering);
             EnrolmentClient client =
                     new EnrolmentClient(List.of(URI.create("https://127.0.0.1:" + port.getLocalPort())), token);
-            Enrolment renewal =
-                    new Enrolment("", Joiners.Phase.SERVING, "west", Address.ipv4(1, 1), List.of(), "", 1, "", "");
+            Enrolment renewal = new Enrolment(
+                    "", Joiners.Phase.SERVING, "west", Address.ipv4(1, 1), List.of(), "", 1, "", "", Levels.OWN);
 
             try (Authorities _ = client.authorities()) {
                 assertThatIOException().isThrownBy(() -> client.send(renewal, List.of()));

@@ -2,6 +2,7 @@ package com.stagecast.relay.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.protocol.env.Counters;
@@ -74,7 +75,7 @@ class HealthTest {
     }
 
     private static HttpResponse<String> get(String node, String path) throws Exception {
-        Health health = new Health();
+        Health health = new Health(Levels.OWN);
         health.keyCounters().get("key_serial").set(3);
         Routes routes = health.routes(ClusterFile.parse(FILE).node(node));
         try (HttpServer server = HttpServer.start(

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Keys;
@@ -39,8 +40,9 @@ final class Joiner {
             SimNode member = members.get(i % members.size());
             Node server = servers.get(i);
             member.process()
-                    .post(() ->
-                            member.machine(Registry.class).joiners().enrol(server, phase, tokenFault, answers::add));
+                    .post(() -> member.machine(Registry.class)
+                            .joiners()
+                            .enrol(server, Levels.OWN, phase, tokenFault, answers::add));
         }
         show.cluster.world().runUntil(() -> answers.size() == servers.size(), 10 * SECOND);
         return answers;

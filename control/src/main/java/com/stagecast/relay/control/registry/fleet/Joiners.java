@@ -10,7 +10,9 @@ import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Denial;
 import com.stagecast.relay.core.catalog.Joined;
+import com.stagecast.relay.core.catalog.Level;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.wire.Role;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -57,7 +59,12 @@ public final class Joiners {
      * @param asked has no region, and no machine unless its operator has named one
      * @param tokenFault why its token does not let it join, or null if it does
      */
-    public void enrol(Node asked, Phase phase, @Nullable RefusedException tokenFault, Consumer<Answer<Node>> done) {
+    public void enrol(
+            Node asked,
+            Levels levels,
+            Phase phase,
+            @Nullable RefusedException tokenFault,
+            Consumer<Answer<Node>> done) {
         int stranger = tokenFault != null && catalog.node(asked.name()) == null ? 1 : 0;
         if (strangers + stranger > MOST_STRANGERS) {
             done.accept(new Answer.Failed<>(Problem.OVERLOADED, "too many servers are asking without a good token"));
@@ -80,6 +87,7 @@ public final class Joiners {
                 } else if (phase == Phase.LEAVING || phase == Phase.GONE) {
                     throw new RefusedException(Problem.NOT_FOUND, "a server that is leaving does not join again");
                 } else {
+                    requireFit(levels, asked.cell());
                     // One that a restore has lost has listeners, whom a deadline that is past would cut off.
                     add(placed(asked).withDrain(phase == Phase.SERVING ? 0 : Joined.STARTING), done);
                 }
@@ -129,6 +137,13 @@ public final class Joiners {
                         answer instanceof Answer.Failed<?> failed
                                 ? new Answer.Failed<>(failed.problem(), failed.message())
                                 : new Answer.Ok<>(result)));
+    }
+
+    private void requireFit(Levels levels, String cell) {
+        String trouble = levels.trouble(catalog.level(Level.CLUSTER), catalog.level(cell));
+        if (!trouble.isEmpty()) {
+            throw new RefusedException(Problem.CONFLICT, "this server " + trouble);
+        }
     }
 
     private void requireNotRemoved(String name) {
