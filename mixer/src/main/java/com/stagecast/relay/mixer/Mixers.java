@@ -155,14 +155,14 @@ public final class Mixers {
 
     /** During a barrier both the deposed broker and its successor mix, so one is ready if the other lane fails meanwhile. */
     private boolean carries(Room room) {
-        Slot slot = catalog.slot(slotOf(room));
+        Slot slot = catalog.slot(room, context.self().lane());
         return slot != null
                 && List.of(slot.broker(), slot.deposed())
                         .contains(context.self().name());
     }
 
     private boolean isDeposed(Room room) {
-        Slot slot = catalog.slot(slotOf(room));
+        Slot slot = catalog.slot(room, context.self().lane());
         return slot == null || !slot.broker().equals(context.self().name());
     }
 

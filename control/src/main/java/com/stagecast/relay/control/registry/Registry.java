@@ -33,6 +33,7 @@ import com.stagecast.relay.control.registry.placement.Coverage;
 import com.stagecast.relay.control.registry.placement.Distances;
 import com.stagecast.relay.control.registry.placement.Placer;
 import com.stagecast.relay.control.registry.placement.Promotions;
+import com.stagecast.relay.control.registry.placement.RoomMover;
 import com.stagecast.relay.control.registry.placement.Warden;
 import com.stagecast.relay.control.registry.recording.Producer;
 import com.stagecast.relay.control.registry.recording.Recorders;
@@ -105,6 +106,7 @@ public final class Registry implements Machine, Operations {
     private final ToLeader toLeader;
     private final LostRemovals lostRemovals;
     private final Warden warden;
+    private final RoomMover mover;
     private final Producer producer;
     private final Turnout turnout;
     private final QuotaKeeper quotas;
@@ -158,6 +160,7 @@ public final class Registry implements Machine, Operations {
         coverage = new Coverage(env, mesh.clock(), mesh.catalog(), rolls);
         franchise = new Franchise(state, voters, brokers, rolls);
         warden = new Warden(env, mesh.clock(), state, brokers, voters, coverage, rolls, proposer);
+        mover = new RoomMover(state, distances, warden, rolls.speakers);
         barrier = new Barrier(env, mesh, state, voters, brokers, warden, proposer);
         lostRemovals = new LostRemovals(env, context.keys(), mesh.catalog(), proposer::propose);
         Spread spread = new Spread(mesh.catalog(), voters, brokers);
@@ -219,6 +222,7 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.DIRECTORY, rolls::onMissing);
         mesh.on(Topic.UNMIXED, rolls.speakers.unmixed::onMessage);
         mesh.on(Topic.LARGE_ROOM, new Promotions(state, proposer)::onMessage);
+        mesh.on(Topic.WHEREABOUTS, mover::onMessage);
         mesh.on(Topic.PROPOSAL, toLeader::onMessage);
         mesh.on(Topic.FOUNDING, (from, _) -> {
             if (leading) {
@@ -374,6 +378,7 @@ public final class Registry implements Machine, Operations {
                 return tendAtNs;
             }
             warden.tend(leading);
+            mover.tend();
             voters.forgetTheDeparted();
             lapses.tend(now, leading, proposer);
             quotas.tend(now, leading, proposer::propose);

@@ -249,6 +249,27 @@ public final class Catalog {
         return slots.get(id);
     }
 
+    /**
+     * A room's slot as that room finds it. It reads as deposed while the room is moving there and the slot's broker must wait: at first, and to the
+     * end of the move if that broker has a later epoch, which would fence the one that is left.
+     */
+    public @Nullable Slot slot(Room room, Lane lane) {
+        Slot slot = slots.get(room.slot(lane));
+        Slot left = slotLeftBy(room, lane);
+        return slot == null
+                        || left == null
+                        || (room.moves().step() != Moves.Step.FORMER
+                                && slot.epoch() < room.moves().since())
+                ? slot
+                : slot.with(left.lastHolder().isEmpty() ? "" : slot.broker(), slot.epoch(), left.lastHolder());
+    }
+
+    /** The slot that a room is moving from, if that is in this lane. */
+    public @Nullable Slot slotLeftBy(Room room, Lane lane) {
+        Slot left = room.moves().isUnderWay() ? slots.get(room.moves().from()) : null;
+        return left != null && left.lane() == lane ? left : null;
+    }
+
     public Collection<Slot> slots() {
         return Collections.unmodifiableCollection(slots.values());
     }

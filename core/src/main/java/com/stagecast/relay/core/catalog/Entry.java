@@ -66,10 +66,13 @@ public sealed interface Entry
     }
 
     private static void writeRoom(Writer out, Room room) {
+        if (!room.moves().equals(Moves.NONE)) {
+            room.moves().write(out.u8(153));
+        }
         if (room.quotas().version() != 0) {
             room.quotas().write(out.u8(152));
         }
-        if (!room.options().equals(RoomOptions.NONE)) {
+        if (!room.options().with(Moves.NONE).equals(RoomOptions.NONE)) {
             room.options().write(out.u8(151));
         }
         if (!room.stage().isEmpty()) {
@@ -83,6 +86,10 @@ public sealed interface Entry
     }
 
     private static Room readRoom(int tag, Reader in) {
+        if (tag == 153) {
+            Moves moves = Moves.read(in);
+            return readRoom(in.u8(), in).with(moves);
+        }
         if (tag == 152) {
             Quotas quotas = Quotas.read(in);
             Room room = readRoom(in.u8(), in);
@@ -128,7 +135,7 @@ public sealed interface Entry
             case 2 -> Cell.read(in);
             case 3 -> Slot.read(in, Tier.STANDARD);
             case 41 -> Slot.read(in, Tier.MAIN);
-            case 4, 20, 140, 151, 152, 160 -> readRoom(tag, in);
+            case 4, 20, 140, 151, 152, 153, 160 -> readRoom(tag, in);
             case 40 -> readRoom(in.u8(), in).with(Tier.MAIN);
             case 5 -> RemovedParticipant.read(in);
             case 6 -> new Removal(in.choice(Removal.Kind.values()), in.text());

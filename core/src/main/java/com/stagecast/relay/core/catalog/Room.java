@@ -55,6 +55,24 @@ public record Room(
         return options.maxListeners() != 0;
     }
 
+    /** Those whose brokers may be forwarding it: lane A's, lane B's, and any that it is leaving. */
+    public List<Integer> slots() {
+        return moves().isUnderWay() ? List.of(slotA, slotB, moves().from()) : List.of(slotA, slotB);
+    }
+
+    public Moves moves() {
+        return options.moves();
+    }
+
+    public Room with(Moves newMoves) {
+        return with(options.with(newMoves));
+    }
+
+    /** Main rooms have slots of their own, a cap's quotas are fenced by the slots, and a recording may hold a place for its mix there. */
+    public boolean followsItsPeople() {
+        return !isMain() && !isCapped() && options.recording() == 0;
+    }
+
     public Quotas quotas() {
         return options.quotas();
     }

@@ -10,18 +10,26 @@ import com.stagecast.relay.protocol.wire.Writer;
  * @param emptyTimeoutS for how long it may have no listener and no speaker before it is ended, or 0 for ever
  * @param maxListeners 0 for any number
  */
-public record RoomOptions(long recording, int emptyTimeoutS, int maxListeners, Quotas quotas) {
+public record RoomOptions(long recording, int emptyTimeoutS, int maxListeners, Quotas quotas, Moves moves) {
     public static final RoomOptions NONE = new RoomOptions(0, 0, 0, Quotas.NONE);
 
+    public RoomOptions(long recording, int emptyTimeoutS, int maxListeners, Quotas quotas) {
+        this(recording, emptyTimeoutS, maxListeners, quotas, Moves.NONE);
+    }
+
     public RoomOptions withRecording(long id) {
-        return new RoomOptions(id, emptyTimeoutS, maxListeners, quotas);
+        return new RoomOptions(id, emptyTimeoutS, maxListeners, quotas, moves);
     }
 
     public RoomOptions with(Quotas newQuotas) {
-        return new RoomOptions(recording, emptyTimeoutS, maxListeners, newQuotas);
+        return new RoomOptions(recording, emptyTimeoutS, maxListeners, newQuotas, moves);
     }
 
-    /** Leaves out the quotas, which an entry has under a tag of their own. */
+    public RoomOptions with(Moves newMoves) {
+        return new RoomOptions(recording, emptyTimeoutS, maxListeners, quotas, newMoves);
+    }
+
+    /** Leaves out the quotas and the moves, which an entry has under tags of their own. */
     void write(Writer out) {
         out.varint(recording).varint(emptyTimeoutS).varint(maxListeners);
     }

@@ -84,7 +84,7 @@ public final class Bridge implements Machine, FrameSink {
                 () -> Publisher.NO_LEASE,
                 this::onDemand);
         voiceServers.onComplaints(brokers::complain);
-        voiceServers.onNewForm(brokers::onNewForm);
+        voiceServers.onNewForm(brokers::askAgain);
         recorders = new Testifier(env, voiceServers::subscribers);
         lulls = new Lulls(env);
         teller = new Teller(env, mesh, self);

@@ -58,6 +58,7 @@ public final class Broker implements Machine {
     private final Writer scratch = new Writer();
     private final Speakers speakers;
     private final CensusTaker census;
+    private final Detours detours;
     private final Counter admitted;
     private long rollCallAtNs;
 
@@ -67,7 +68,7 @@ public final class Broker implements Machine {
         self = context.self();
         mesh = new Mesh(context, Role.BROKER);
         lease = new Lease(env, mesh, self, context.syncedVersion().getAsLong());
-        tenures = new Tenures(self.name());
+        tenures = new Tenures(self, mesh.catalog());
         Holds holds = new Holds(env);
         airtime = new Airtime(env, mesh, lease, holds);
         holdover = new Holdover(env, mesh, self, lease, airtime, holds);
@@ -95,6 +96,7 @@ public final class Broker implements Machine {
                 mixes,
                 new Gate());
         census = new CensusTaker(mesh, airtime, microphones);
+        detours = new Detours(mesh, self, microphones, bridges, mixes);
         admitted = env.counters().get("frames_admitted_total");
         bridges.onComplaints(speakers::onComplaint);
         mesh.serve(speakers);
@@ -137,9 +139,11 @@ public final class Broker implements Machine {
             speakers.collect();
             mixes.onRollCall();
             Surveyor.report(mesh, self);
+            detours.onRollCall();
             ledgers.testify(env.nowNs());
             census.call(env.nowNs(), speakers.connections(), bridges::vouchForSpeaker);
         }
+        detours.flush();
         long nextNs = Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
         return Math.min(Math.min(askAtNs, nextNs), Math.min(flows.onTick(), filing.onTick(env.nowNs())));
     }
@@ -151,9 +155,8 @@ public final class Broker implements Machine {
         if (room == null) {
             return refuseAsFenced(ledger, speaker, frame);
         }
-        Slot slot = mesh.catalog().slot(room.slot(self.lane()));
         Leeway.give(frame, Leeway.wantedNs(bridges.subscribers(roomId)), lease.askedNs());
-        Tenures.Tenure tenure = slot == null ? null : tenures.admit(slot, frame, now);
+        Tenures.Tenure tenure = tenures.admit(room, frame, now);
         if (tenure == null) {
             return refuse("not_our_slot");
         }
@@ -167,7 +170,7 @@ public final class Broker implements Machine {
         }
         if (frame.isTooOld(now)) {
             if (ledger != null && mixedUnder == 0) { // no later frame may show the loss
-                ledger.lastFrames.onAdmitted(speaker, frame.via(self.lane(), tenure.epoch));
+                ledger.lastFrames.onAdmitted(speaker, frame.via(self.lane(), tenures.epochOf(room, tenure)));
             }
             return refuse("too_old");
         }
@@ -189,7 +192,9 @@ public final class Broker implements Machine {
         }
         admitted.increment();
         bridges.publish(
-                roomId, frame.via(self.lane(), tenure.epoch).asMix(speaker.equals(Names.STAGE)), !room.isMain());
+                roomId,
+                frame.via(self.lane(), tenures.epochOf(room, tenure)).asMix(speaker.equals(Names.STAGE)),
+                !room.isMain());
         if (ledger != null) {
             ledger.onAired(speaker, frame);
         }
@@ -203,7 +208,10 @@ public final class Broker implements Machine {
             witness.onAdmitted(room.id(), track.silentAtNs());
             tenure.onAdmitted(track.silentAtNs());
             admitted.increment();
-            bridges.publish(room.id(), label.put(track, scratch).via(self.lane(), tenure.epoch), !room.isMain());
+            bridges.publish(
+                    room.id(),
+                    label.put(track, scratch).via(self.lane(), tenures.epochOf(room, tenure)),
+                    !room.isMain());
         }
     }
 
@@ -274,9 +282,9 @@ public final class Broker implements Machine {
             Stage.Voice voice = room.stage().voice(connection.microphone.speaker);
             boolean isSteady =
                     room.stage().isEmpty() || (voice != null && !mixes.isMixed(room) && ledgers.of(room.id()) == null);
-            if (holds(slot) && !room.notice().isGiven() && isSteady && !room.isMain()) {
-                flows.open(
-                        connection.flow, room, voice, Objects.requireNonNull(tenures.admit(slot, frame, env.nowNs())));
+            if (holds(slot) && !room.moves().isUnderWay() && !room.notice().isGiven() && isSteady && !room.isMain()) {
+                Tenures.Tenure tenure = Objects.requireNonNull(tenures.admit(room, frame, env.nowNs()));
+                flows.open(connection.flow, room, voice, tenure, tenures.epochOf(room, tenure));
             }
         }
     }

@@ -67,6 +67,9 @@ final class Connection {
 
     boolean statesLevels;
 
+    /** The cell of the door that answers its speaker quickest, or empty if it has not said. */
+    String nearestCell = "";
+
     /** Whether it has waited behind a source that had audio. */
     boolean hasWaited;
 

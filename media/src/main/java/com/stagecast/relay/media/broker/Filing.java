@@ -93,7 +93,8 @@ final class Filing {
         Room room = mesh.catalog().room(id);
         return room != null
                 && room.floor().speaker().equals(speaker)
-                && room.floor().grant() <= Math.max(firstVersion, tenure(id));
+                && room.floor().grant()
+                        <= Math.max(Math.max(firstVersion, room.moves().since()), tenure(id));
     }
 
     boolean isVoice(long id, String speaker, long grant) {
@@ -117,15 +118,14 @@ final class Filing {
 
     long otherTenure(long id) {
         Room room = mesh.catalog().room(id);
-        Slot slot =
-                room == null ? null : mesh.catalog().slot(room.slot(self.lane().other()));
+        Slot slot = room == null ? null : mesh.catalog().slot(room, self.lane().other());
         return slot != null && mesh.catalog().node(slot.broker()) != null ? slot.epoch() : NO_TENURE;
     }
 
     /** The epoch in which this broker holds the room's slot. */
     long tenure(long id) {
         Room room = mesh.catalog().room(id);
-        Slot slot = room == null ? null : mesh.catalog().slot(room.slot(self.lane()));
+        Slot slot = room == null ? null : mesh.catalog().slot(room, self.lane());
         return slot != null && slot.isHeldBy(self.name()) ? slot.epoch() : NO_TENURE;
     }
 }

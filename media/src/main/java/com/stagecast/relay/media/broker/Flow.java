@@ -55,6 +55,7 @@ final class Flow {
 
     private @Nullable TrackLabel label;
     private long grant;
+    private long epoch;
     private long creditNs;
     private long leewayNs;
     private long heardNs;
@@ -97,12 +98,14 @@ final class Flow {
             long underGrant,
             @Nullable TrackLabel ifVoice,
             Tenures.Tenure inTenure,
+            long inEpoch,
             Link[] subscribers,
             @Nullable LastFrames ifRecorded) {
         lastFrames = ifRecorded;
         grant = underGrant;
         label = ifVoice;
         tenure = inTenure;
+        epoch = inEpoch;
         bridges = subscribers;
         isPermitted = true;
     }
@@ -223,7 +226,7 @@ final class Flow {
                 if (label != null) {
                     label.put(frame, thread.scratch);
                 }
-                thread.send(room, frame, Objects.requireNonNull(tenure).epoch, bridges, nowNs);
+                thread.send(room, frame, epoch, bridges, nowNs);
             }
         }
         return true;

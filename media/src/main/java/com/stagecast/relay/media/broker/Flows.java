@@ -122,7 +122,7 @@ final class Flows {
     }
 
     /** @param voice null for a lone holder */
-    void open(Flow flow, Room room, Stage.@Nullable Voice voice, Tenures.Tenure tenure) {
+    void open(Flow flow, Room room, Stage.@Nullable Voice voice, Tenures.Tenure tenure, long epoch) {
         List<Flow> open = byRoomName.computeIfAbsent(room.name(), _ -> new ArrayList<>(1));
         for (int i = open.size() - 1; i >= 0; i--) {
             if (voice == null || open.get(i).connection.microphone.speaker.equals(voice.participant())) {
@@ -135,6 +135,7 @@ final class Flows {
                 voice == null ? room.floor().grant() : voice.grant(),
                 voice == null ? null : new TrackLabel(voice, room.floor().grant()),
                 tenure,
+                epoch,
                 bridges.subscribers(room.id()),
                 ledger == null || voice != null ? null : ledger.lastFrames);
     }

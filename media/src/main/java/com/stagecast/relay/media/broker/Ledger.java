@@ -165,7 +165,7 @@ final class Ledger {
 
     /** Who may be forwarding in the other lane, or empty. */
     String otherBroker() {
-        Slot slot = mesh.catalog().slot(room.slot(self.lane().other()));
+        Slot slot = mesh.catalog().slot(room, self.lane().other());
         return slot == null ? "" : slot.lastHolder();
     }
 
@@ -183,7 +183,7 @@ final class Ledger {
     }
 
     private boolean holdsSlot() {
-        Slot slot = mesh.catalog().slot(room.slot(self.lane()));
+        Slot slot = mesh.catalog().slot(room, self.lane());
         return slot != null && slot.isHeldBy(self.name());
     }
 

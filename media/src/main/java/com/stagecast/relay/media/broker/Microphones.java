@@ -7,6 +7,7 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,6 +89,10 @@ final class Microphones {
     /** Those in use, here and in {@link #forEach}. */
     Collection<Microphone> in(long room) {
         return byRoom.getOrDefault(room, Map.of()).values();
+    }
+
+    LongSet rooms() {
+        return byRoom.keySet();
     }
 
     void forEach(Consumer<Microphone> action) {

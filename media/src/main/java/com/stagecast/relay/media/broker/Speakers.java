@@ -176,6 +176,9 @@ final class Speakers implements Guests {
         long readingUs = in.varint();
         long serversMs = in.remaining() > 0 ? in.varint() : 0;
         long toDoorNs = serversMs == 0 ? 0 : in.count() * 1000L;
+        if (serversMs != 0 && in.remaining() > 0) {
+            connection.nearestCell = in.text();
+        }
         connection.onClock(from, askedNs, readingUs, nowNs);
         if (serversMs != 0 && wallClocks.isOwnTrusted()) {
             connection.wall.onAnswer(readingUs, serversMs, toDoorNs, nowNs, env.wallMs());

@@ -132,7 +132,9 @@ final class Statuses {
         Entry entry = change.entry();
         if (entry instanceof Room room) {
 
-            if (!changesNothingYet(change.before(), room)) {
+            if (change.before() != null && !change.before().moves().equals(room.moves())) {
+                List.copyOf(microphones.in(room.id())).forEach(this::inform);
+            } else if (!changesNothingYet(change.before(), room)) {
                 inform(room.id());
             }
         } else if (entry instanceof RemovedParticipant removed) {

@@ -77,10 +77,10 @@ public final class CellFeed {
         laneB.complain(complaint);
     }
 
-    /** See {@link Subscriber#onNewForm}. */
+    /** See {@link Subscriber#askAgain}. */
     public void onNewForm(long room) {
-        laneA.onNewForm(room);
-        laneB.onNewForm(room);
+        laneA.askAgain(room);
+        laneB.askAgain(room);
     }
 
     public void drop(long room) {

@@ -125,6 +125,8 @@ final class DeposedLane implements FrameSink {
     private boolean isOfDeposedBroker(long id, FrameBuffer frame) {
         Room room = catalog.room(id);
         Slot slot = room == null ? null : catalog.slot(room.slot(frame.lane()));
-        return slot != null && frame.brokerEpoch() < slot.epoch();
+        return room != null
+                && slot != null
+                && frame.brokerEpoch() < slot.epoch() + room.moves().shift(frame.lane());
     }
 }

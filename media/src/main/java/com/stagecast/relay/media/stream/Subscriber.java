@@ -78,6 +78,8 @@ public final class Subscriber {
         mesh.feed().watch(change -> {
             if (change.touchesNodes() || change.entry() instanceof Slot) {
                 renewAtNs = 0;
+            } else if (change.entry() instanceof Room room && mesh.catalog().slotLeftBy(room, lane) != null) {
+                askAgain(room.id());
             }
         });
     }
@@ -89,8 +91,8 @@ public final class Subscriber {
         }
     }
 
-    /** Somebody has begun to need the room in another form, which cannot wait for the next renewal. */
-    public void onNewForm(long room) {
+    /** For what cannot wait until the next renewal: somebody needs the room in another form, or it has another broker. */
+    public void askAgain(long room) {
         if (wanted.contains(room)) {
             unasked.add(room);
             unconfirmed.add(room);

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class BrokerLine {
     private static final long DOWN_AFTER_NS = 700 * Timing.MS;
     private static final long DIAL_FOR_NS = 2 * Timing.SECOND;
+
+    /** In a room's move, the next broker starts up to two round trips between regions after the former has named it. */
+    private static final long FORMER_FOR_NS = Timing.SECOND;
+
     private static final long AFTER_REFUSAL_NS = 250 * Timing.MS;
 
     /** A round trip this quick dates a frame to within 10 ms. A handshake's first is timed, since its second may wait in a queue. */
@@ -71,7 +75,7 @@ final class BrokerLine {
             broker = address;
             leaveFormer();
             former = session;
-            formerUntilNs = env.nowNs() + Timing.MAX_AGE_NS;
+            formerUntilNs = env.nowNs() + FORMER_FOR_NS;
             session = null;
             redial();
         }

@@ -24,6 +24,9 @@ final class ServerTime {
 
     private static final long ASK_WITHOUT_FLOOR_NS = 5 * Timing.SECOND;
 
+    /** Of two cells that are about as near, the first is kept, or the speaker's room would move between them. */
+    private static final long NEARER_BY_NS = 10 * Timing.MS;
+
     private final Env env;
     private final Trust trust;
     private final Supplier<List<Address>> doors;
@@ -31,6 +34,8 @@ final class ServerTime {
     private final Writer out = new Writer();
     private @Nullable Reading best;
     private long askedNs = Long.MIN_VALUE;
+    private String nearestCell = "";
+    private long nearestNs = Long.MAX_VALUE;
     private boolean surveyed;
     private int turn;
 
@@ -58,16 +63,19 @@ final class ServerTime {
         return best.wallMs() + (sinceNs - sinceNs / Timing.DRIFT_DIVISOR) / Timing.MS;
     }
 
-    /** Ends a {@code CLOCK} with the time, and the round trip in which it was learnt, if a door has said. */
+    /** Ends a {@code CLOCK} with the time, the round trip in which it was learnt, and the nearest cell, if a door has said. */
     Writer tell(Writer clock, long nowNs) {
         return best == null
                 ? clock
-                : clock.varint(atLeastMs(nowNs)).varint(Math.min(best.errorNs(nowNs), Timing.SECOND) / 1000);
+                : clock.varint(atLeastMs(nowNs))
+                        .varint(Math.min(best.errorNs(nowNs), Timing.SECOND) / 1000)
+                        .text(nearestCell);
     }
 
     /** The device may have slept, and may have moved. */
     void forget() {
         best = null;
+        nearestNs = Long.MAX_VALUE;
         surveyed = false;
         askedNs = Long.MIN_VALUE;
         unanswered.clear();
@@ -84,6 +92,11 @@ final class ServerTime {
         Reading reading = new Reading(query, time.wallMs(), nowNs);
         if ((best == null || reading.errorNs(nowNs) <= best.errorNs(nowNs)) && time.isAcceptedBy(trust)) {
             best = reading;
+            long roundTripNs = nowNs - query.askedNs();
+            if (roundTripNs + NEARER_BY_NS < nearestNs || time.signer().cell().equals(nearestCell)) {
+                nearestCell = time.signer().cell();
+                nearestNs = Math.min(nearestNs, roundTripNs);
+            }
         }
     }
 

@@ -17,7 +17,6 @@ import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.util.HashSet;
 import java.util.List;
@@ -88,10 +87,8 @@ class LanesApartTest {
         }
     }
 
-    /** Two brokers cannot be in four regions, so some speaker's neighbours hear it by way of another. */
     @Test
-    @KnownIssue("frames that the phone played")
-    void aFarPhoneHearsASpeakerOfItsOwnRegionThoughNeitherBrokerIsThere() {
+    void aFarPhoneHearsASpeakerOfItsOwnRegionThoughNeitherBrokerWasThere() {
         Stage stage = stage(4, List.of("eu", "uk", "us", "asia"));
         Set<String> far = stage.cluster.layout().nodes().stream()
                 .filter(node -> node.region().equals("asia"))

@@ -142,7 +142,8 @@ public final class Barrier {
 
     /** Calls back once the room's brokers carry nothing without having this member's present catalog. */
     public void awaitBrokers(Room room, long giveUpAtNs, Runnable passed) {
-        awaitBrokers(room, List.of(room.slotA(), room.slotB()), giveUpAtNs, passed);
+        awaitBrokers(
+                room, Objects.requireNonNullElse(catalog.room(room.id()), room).slots(), giveUpAtNs, passed);
     }
 
     /** The same for every slot's broker. */
@@ -164,6 +165,9 @@ public final class Barrier {
         Run run = byVersion.get(ack.version());
         if (run != null) {
             run.confirmation.onAck(broker, ack, env.nowNs());
+            if (run.changeover != null) {
+                run.changeover.onAck(broker, ack);
+            }
             wake(run);
         }
         for (Errand errand : errands.getOrDefault(ack.version(), List.of())) {
@@ -367,7 +371,7 @@ public final class Barrier {
                 return Math.min(waitEndsAtNs, changeover == null ? NEVER : changeover.silentAtNs());
             }
             Room room = catalog.room(fence.roomId());
-            if (room != null && room.notice().isGiven()) {
+            if (room != null && room.notice().isGiven() && !fence.isOfMove()) {
                 return changeOver(room.notice(), now);
             }
             if (fence.isOfRoom() && (room == null || !room.isMain()) && !havingTurn.contains(this)) {
@@ -390,12 +394,7 @@ public final class Barrier {
                 againNs = now + BrokerWatch.PROBE_INTERVAL_NS;
                 return NEVER;
             }
-            againNs = changeover.advance(
-                    notice,
-                    notice.untilCueNs(clock.nowMs()),
-                    slot -> blockedIn(slot.lane()).bindsWordOn(fence),
-                    slot -> blockedIn(slot.lane()).below() >= fence.version(),
-                    now);
+            againNs = changeover.advance(notice, notice.untilCueNs(clock.nowMs()), blocked, now);
             await(changeover.awaitedBroker());
             return changeover.silentAtNs();
         }

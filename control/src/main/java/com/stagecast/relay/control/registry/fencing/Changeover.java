@@ -5,6 +5,7 @@ import com.stagecast.relay.control.registry.placement.Warden;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
+import com.stagecast.relay.control.registry.watch.Voters;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Slot;
@@ -14,7 +15,9 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,7 @@ final class Changeover {
     private final Proposer proposer;
     private final Fence fence;
     private final List<Side> sides;
+    private final Confirmation slotLeft;
     private final long asker;
     private final long startedNs;
     private long askedNs = NEVER;
@@ -99,7 +103,8 @@ final class Changeover {
         this.warden = warden;
         this.proposer = proposer;
         this.fence = fence;
-        sides = fence.slots().stream().map(Side::new).toList();
+        sides = fence.lanes().stream().map(Side::new).toList();
+        slotLeft = new Confirmation(catalog, toBrokers, fence.ofSlotLeft());
         asker = env.random().nextLong();
         startedNs = env.nowNs();
         sides.forEach(side -> toBrokers.probe(side.slot().lastHolder()));
@@ -157,18 +162,33 @@ final class Changeover {
         }
     }
 
-    /**
-     * Returns when to call again.
-     *
-     * @param bound whether a slot's broker would keep a promise across a restart
-     * @param deposable whether a slot's cells have the notice
-     */
-    long advance(Notice notice, long untilCueNs, Predicate<Slot> bound, Predicate<Slot> deposable, long now) {
+    void onAck(Link broker, FenceMessage.Ack ack) {
+        slotLeft.onAck(broker, ack, env.nowNs());
+    }
+
+    /** Returns when to call again. */
+    long advance(Notice notice, long untilCueNs, Map<Lane, Voters.Blocked> blocked, long now) {
         if (notice.isScheduled()) {
             scheduled = true;
             silentAtNs = Math.min(silentAtNs, now + notice.opensAfterNs());
             return NEVER;
         }
+        Function<Slot, Voters.Blocked> voters = slot -> Objects.requireNonNull(blocked.get(slot.lane()));
+        long askAtNs = slotLeft.advance(blocked, now);
+        return Math.min(
+                askAtNs,
+                gatherPromises(
+                        untilCueNs,
+                        slot -> voters.apply(slot).bindsWordOn(fence),
+                        slot -> voters.apply(slot).below() >= fence.version(),
+                        now));
+    }
+
+    /**
+     * @param bound whether a slot's broker would keep a promise across a restart
+     * @param deposable whether a slot's cells have the notice
+     */
+    private long gatherPromises(long untilCueNs, Predicate<Slot> bound, Predicate<Slot> deposable, long now) {
         for (Side side : sides) {
             side.silentAtNs = side.isPast() ? Math.min(side.silentAtNs, now) : side.silentAtNs;
         }
@@ -177,7 +197,8 @@ final class Changeover {
             return now + Math.min(untilCueNs - CUE_LEAD_NS, BrokerWatch.PROBE_INTERVAL_NS);
         }
         if (silentAtNs == NEVER) {
-            silentAtNs = Math.max(sides.getFirst().silentAtNs, sides.getLast().silentAtNs);
+            silentAtNs =
+                    Math.max(slotLeft.silentAtNs(), Math.max(sides.getFirst().silentAtNs, sides.getLast().silentAtNs));
             roundAtNs = silentAtNs == NEVER ? roundAtNs : now;
         }
         if (silentAtNs != NEVER) {

@@ -42,7 +42,7 @@ final class Settlement {
     }
 
     void onSettled(Link broker, FenceMessage.Settled settled, long now) {
-        for (int id : fence.slots()) {
+        for (int id : fence.lanes()) {
             if (slot(id).lastHolder().equals(broker.node())) {
                 endBy(slot(id), now + settled.leftNs());
             }
@@ -52,7 +52,7 @@ final class Settlement {
     /** Returns when to call again. */
     long advance(Function<Lane, Voters.Blocked> blocked, long now) {
         boolean isDue = now >= askAtNs;
-        for (int id : fence.slots()) {
+        for (int id : fence.lanes()) {
             Slot slot = slot(id);
             if (isDue && overAtNsByLane[slot.lane().ordinal()] == NEVER) {
                 toBrokers.send(

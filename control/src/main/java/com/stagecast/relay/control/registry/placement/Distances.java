@@ -2,17 +2,20 @@ package com.stagecast.relay.control.registry.placement;
 
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.census.Whereabouts;
 import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 
 /** How far regions are from each other, as brokers measure it. A distance that none has told counts as nothing. */
 public final class Distances {
-    /** What a latency of 250 ms leaves, after the slowest links of a listener and a speaker that the promises cover. */
-    private static final long LONGEST_TIMELY_PATH_NS = 125 * Timing.MS;
+    /** A distance that changes by less is kept as it was, so that no room moves to and fro with it. */
+    private static final long NOISE_NS = 2 * Timing.MS;
     /** Paths that differ by less share the rooms. */
     private static final long GRAIN_NS = 10 * Timing.MS;
 
@@ -30,10 +33,44 @@ public final class Distances {
 
     public void onReport(String broker, FenceMessage.Distance distance) {
         Node node = catalog.node(broker);
-        if (node != null) {
-            oneWayNs.put(new Hop(node.region(), distance.region()), distance.roundTripNs() / 2);
+        if (node == null) {
+            return;
+        }
+        Hop hop = new Hop(node.region(), distance.region());
+        long newNs = distance.roundTripNs() / 2;
+        if (!oneWayNs.containsKey(hop) || Math.abs(newNs - oneWayNs.get(hop)) > NOISE_NS) {
+            oneWayNs.put(hop, newNs);
             excesses.clear();
         }
+    }
+
+    /** The paths between a room's people, if each takes the better of the brokers in two regions. Empty if one has not been measured. */
+    Optional<Paths> paths(Whereabouts people, String one, String other) {
+        List<String> anywhere = regionsOf(List.of());
+        if (!people.regions().stream().allMatch(region -> isKnown(one, region) && isKnown(other, region))) {
+            return Optional.empty();
+        }
+        return Optional.of(new Paths(
+                Math.max(
+                        0,
+                        lengths(people.onAir(), people.listeners(), one, other).getMax()),
+                lengths(people.speakers(), anywhere, one, other).getMax(),
+                (long) lengths(people.speakers(), people.listeners(), one, other)
+                        .getAverage()));
+    }
+
+    private boolean isKnown(String broker, String cell) {
+        return broker.equals(cell) || oneWayNs.containsKey(new Hop(broker, cell));
+    }
+
+    private LongSummaryStatistics lengths(List<String> speakers, List<String> listeners, String one, String other) {
+        LongSummaryStatistics lengths = new LongSummaryStatistics();
+        for (String speaker : speakers) {
+            for (String listener : listeners) {
+                lengths.accept(Math.min(pathNs(speaker, one, listener), pathNs(speaker, other, listener)));
+            }
+        }
+        return lengths;
     }
 
     /**
@@ -48,15 +85,9 @@ public final class Distances {
                 : excesses.computeIfAbsent(new Path(home, cells, one, other), _ -> {
                     List<String> regions = regionsOf(List.of());
                     List<String> audience = regionsOf(cells);
-                    long worstNs = LONGEST_TIMELY_PATH_NS;
-                    for (String speaker : regions.contains(home) ? List.of(home) : regions) {
-                        for (String listener : audience) {
-                            worstNs = Math.max(
-                                    worstNs,
-                                    Math.min(pathNs(speaker, one, listener), pathNs(speaker, other, listener)));
-                        }
-                    }
-                    return Math.ceilDiv(worstNs - LONGEST_TIMELY_PATH_NS, GRAIN_NS);
+                    long worstNs = lengths(regions.contains(home) ? List.of(home) : regions, audience, one, other)
+                            .getMax();
+                    return Math.ceilDiv(Paths.overNs(worstNs), GRAIN_NS);
                 });
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the slots of new rooms. The leader does that before the log, so the rule can differ between releases. */
 public final class Placer {
     /** About what a broker's core carries. Beyond that, spreading the load comes before a short path. */
-    private static final int ROOMS_OF_A_FULL_SLOT = 2000;
+    static final int ROOMS_OF_A_FULL_SLOT = 2000;
 
     private final Catalog catalog;
     private final Distances distances;

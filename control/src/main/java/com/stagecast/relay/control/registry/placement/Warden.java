@@ -3,6 +3,7 @@ package com.stagecast.relay.control.registry.placement;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.Fence;
+import com.stagecast.relay.control.registry.state.Fences;
 import com.stagecast.relay.control.registry.state.Placement;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
@@ -19,6 +20,7 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,6 +40,9 @@ public final class Warden {
 
     private static final long PATIENCE_NS = Successors.PATIENCE_NS;
 
+    /** A move takes one to two seconds, and has the room's speakers dial again. This many cost the log about 400 commands a second. */
+    private static final int MOST_ROOMS_MOVING = 128;
+
     private final Env env;
     private final ClusterClock clock;
     private final Catalog catalog;
@@ -50,6 +55,9 @@ public final class Warden {
     private final Successors successors;
     private final Map<Integer, Tenure> tenures = new HashMap<>();
     private Optional<Regrouping> regrouping = Optional.empty();
+    private final Fences fences;
+    private boolean letsRoomsMove;
+    private final Set<Command> proposedMoves = new HashSet<>();
 
     /** Why a broker loses its slot. */
     public enum Reason {
@@ -93,6 +101,7 @@ public final class Warden {
         this.clock = clock;
         this.catalog = state.catalog();
         this.placement = state.placement();
+        this.fences = state.fences();
         this.brokers = brokers;
         this.voters = voters;
         this.coverage = coverage;
@@ -127,8 +136,49 @@ public final class Warden {
             }
         }
         regrouping = regrouping.filter(each -> leading && (each.isUnderWay() || proposer.isOnItsWay(deposal(each.to))));
-        if (leading && isAllWell()) {
+        proposedMoves.removeIf(move -> !proposer.isOnItsWay(move));
+        letsRoomsMove = leading && isAllWell();
+        if (letsRoomsMove) {
             planMove();
+        }
+    }
+
+    /** Single rooms move only while no slot does, or is waiting to. */
+    boolean letsRoomsMove() {
+        return letsRoomsMove && roomsMoving() < MOST_ROOMS_MOVING;
+    }
+
+    private int roomsMoving() {
+        return fences.moves() + proposedMoves.size();
+    }
+
+    void moveUnlessNeeded(Room room, Slot to) {
+        Command move = new Command.Move(room.id(), room.slot(to.lane()), to.id());
+        if (mayMove(room, to) && proposedMoves.add(move)) {
+            env.counters().get("room_moves_total").increment();
+            proposer.propose(move);
+        }
+    }
+
+    /** Whether the lane that stays could carry the room alone, and the new broker reaches all that the old one does. */
+    private boolean mayMove(Room room, Slot to) {
+        Node leaving = catalog.broker(room, to.lane());
+        Node next = catalog.node(to.broker());
+        Slot staying = catalog.slot(room.slot(to.lane().other()));
+        return leaving != null
+                && next != null
+                && staying != null
+                && voters.areInTouch(to.lane())
+                && isHeldBy(staying, broker -> !broker.machine().equals(next.machine()))
+                && standsIn(staying, leaving)
+                && standsIn(to, leaving);
+    }
+
+    /** Deposing either broker of a room's move stops that lane at once. So a slot waits for those, and no more rooms start meanwhile. */
+    private void deposeAsPlanned(Slot slot, Reason reason) {
+        letsRoomsMove = false;
+        if (roomsMoving() == 0) {
+            depose(slot, reason);
         }
     }
 
@@ -251,7 +301,7 @@ public final class Warden {
         List<Slot> wanted = successors.toMove();
         Optional<Slot> whole = wanted.stream().filter(this::mayMove).findFirst();
         if (whole.isPresent()) {
-            depose(
+            deposeAsPlanned(
                     whole.get(),
                     isHeldBy(whole.get(), holder -> holder.drainByMs() != 0) ? Reason.DRAINED : Reason.BETTER_PLACE);
             return;
@@ -264,7 +314,8 @@ public final class Warden {
             regrouping =
                     Regrouping.acrossRegions(catalog, placement).filter(each -> mayMove(each.from) && mayMove(each.to));
         }
-        regrouping.ifPresent(each -> List.of(each.from, each.to).forEach(slot -> depose(slot, Reason.REGROUPING)));
+        regrouping.ifPresent(
+                each -> List.of(each.from, each.to).forEach(slot -> deposeAsPlanned(slot, Reason.REGROUPING)));
     }
 
     /**

@@ -103,6 +103,9 @@ public sealed interface Command {
     /** The barriers of two slots of one lane have passed, and these rooms go from the first slot to the second. */
     record Regroup(long fromFence, long toFence, List<Long> rooms) implements Command {}
 
+    /** Starts to move one room between two slots of a lane. */
+    record Move(long room, int from, int to) implements Command {}
+
     /** Adds the slot with this id, for main rooms alone, and gives it to a broker. */
     record AddMainSlot(int slot, String broker) implements Command {}
 
@@ -269,6 +272,8 @@ public sealed interface Command {
             }
             case Regroup(long fromFence, long toFence, List<Long> rooms) ->
                 out.u8(122).varint(fromFence).varint(toFence).list(rooms, Writer::varint);
+            case Move(long room, int from, int to) ->
+                out.u8(125).varint(room).varint(from).varint(to);
             case AddMainSlot(int slot, String broker) ->
                 out.u8(123).varint(slot).text(broker);
             case RefuseMix(long room, boolean isAtLimit, long atMs) ->
@@ -393,6 +398,7 @@ public sealed interface Command {
             case 156 -> new RefileRecording(RecorderMessage.EndedBefore.readFields(in), in.varint());
             case 121 -> new Place(readInnerCall(in), in.count(), in.count());
             case 122 -> new Regroup(in.varint(), in.varint(), in.list(Reader::varint));
+            case 125 -> new Move(in.varint(), in.count(), in.count());
             case 123 -> new AddMainSlot(in.count(), in.text());
             case 164, 180 -> new Revise(readInnerCall(in), in.count(), tag == 164);
             case 160 -> new Staged(readInnerCall(in), in.count());

@@ -79,6 +79,7 @@ final class CommandRules {
             case Command.Staged staged -> answer(staged.call(), command);
             case Command.Place place -> answer(place.call(), command);
             case Command.Regroup regroup -> regroup(regroup);
+            case Command.Move(long room, int from, int to) -> state.rooms.move(room, from, to);
             case Command.AddMainSlot(int slot, String broker) -> state.slots.addMain(slot, broker);
             case Command.RefuseMix(long room, boolean isAtLimit, long atMs) ->
                 state.rooms.refuseMix(room, isAtLimit, atMs);
@@ -137,7 +138,9 @@ final class CommandRules {
             return;
         }
         state.fences.pass(fence);
-        if (fence.isOfRoom()) {
+        if (fence.isOfMove()) {
+            state.rooms.passStep(fence);
+        } else if (fence.isOfRoom()) {
             state.rooms.pass(fence);
         } else {
             state.slots.pass(fence);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Fences {
     private final Map<Long, Fence> byVersion = new LinkedHashMap<>();
     private final Map<String, List<Fence>> byRoom = new HashMap<>();
+    private int moves;
 
     /** Snapshots from before cues lack these two, so what a command does depends on them only under a cue. */
     private final Map<Long, Leaver> leavers = new LinkedHashMap<>();
@@ -44,6 +45,11 @@ public final class Fences {
 
     public @Nullable Fence at(long version) {
         return byVersion.get(version);
+    }
+
+    /** How many rooms are moving. */
+    public int moves() {
+        return moves;
     }
 
     /** The version of the oldest fence under a room's name, or {@code Long.MAX_VALUE} if there is none. */
@@ -103,7 +109,9 @@ public final class Fences {
 
     void add(Fence fence) {
         byVersion.put(fence.version(), fence);
-        if (fence.isOfRoom()) {
+        if (fence.isOfMove()) {
+            moves++;
+        } else if (fence.isOfRoom()) {
             byRoom.computeIfAbsent(fence.room(), _ -> new ArrayList<>(1)).add(fence);
         }
         onChanged(fence);
@@ -143,6 +151,7 @@ public final class Fences {
     }
 
     private void remove(Fence fence) {
+        moves -= fence.isOfMove() ? 1 : 0;
         byVersion.remove(fence.version());
         leavers.remove(fence.version());
         waitsNs.remove(fence.version());
@@ -165,6 +174,7 @@ public final class Fences {
             all().forEach(this::onChanged);
             byVersion.clear();
             byRoom.clear();
+            moves = 0;
             stored.forEach(this::add);
         });
     }

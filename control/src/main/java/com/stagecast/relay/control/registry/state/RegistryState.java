@@ -100,6 +100,10 @@ public final class RegistryState implements ReplicatedState {
         return catalog;
     }
 
+    public boolean mayMove(Room room) {
+        return rooms.mayMove(room);
+    }
+
     public Fences fences() {
         return fences;
     }

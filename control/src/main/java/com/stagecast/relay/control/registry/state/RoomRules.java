@@ -11,11 +11,13 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.MixKind;
+import com.stagecast.relay.core.catalog.Moves;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.RoomOptions;
+import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.catalog.StrayRemovals;
 import com.stagecast.relay.core.catalog.Tier;
@@ -160,9 +162,51 @@ public final class RoomRules {
     void changeSlot(long id, int from, int to) {
         Room old = catalog.room(id);
         if (old != null) {
-            int a = old.slotA() == from ? to : old.slotA();
-            int b = old.slotB() == from ? to : old.slotB();
-            replace(old, old.withSlots(a, b));
+            changeSlot(old, from, to);
+        }
+    }
+
+    private void changeSlot(Room old, int from, int to) {
+        replace(old, old.withSlots(old.slotA() == from ? to : old.slotA(), old.slotB() == from ? to : old.slotB()));
+    }
+
+    /** Begins a {@link Moves move}. A fence that is open would not wait for the new broker, so the room must have none. */
+    void move(long id, int fromId, int toId) {
+        Room old = catalog.room(id);
+        Slot from = catalog.slot(fromId);
+        Slot to = catalog.slot(toId);
+        if (old != null
+                && from != null
+                && to != null
+                && from.lane() == to.lane()
+                && old.slot(from.lane()) == fromId
+                && isHeld(from)
+                && isHeld(to)
+                && mayMove(old)) {
+            fences.add(new Fence(nextVersion(), id, "", List.of(fromId), true));
+            changeSlot(old.with(old.moves().begin(nextVersion(), from, to)), fromId, toId);
+        }
+    }
+
+    boolean mayMove(Room room) {
+        return room.followsItsPeople()
+                && !room.moves().isUnderWay()
+                && fences.oldestOf(room.name()) == Long.MAX_VALUE
+                && !restoreBarrier.isUp();
+    }
+
+    private static boolean isHeld(Slot slot) {
+        return !slot.broker().isEmpty() && slot.deposed().isEmpty();
+    }
+
+    void passStep(Fence fence) {
+        Room room = catalog.room(fence.roomId());
+        if (room != null) {
+            Moves moves = room.moves().next();
+            if (moves.isUnderWay()) {
+                fences.add(new Fence(nextVersion(), room.id(), "", fence.slots(), false));
+            }
+            feed.publish(room.with(moves));
         }
     }
 
@@ -259,7 +303,7 @@ public final class RoomRules {
      * tools/model/stage.pml checks this.
      */
     private Room takeOff(Room rest, long atMs) {
-        fences.add(new Fence(nextVersion(), rest.id(), rest.name(), List.of(rest.slotA(), rest.slotB()), false));
+        fences.add(new Fence(nextVersion(), rest.id(), rest.name(), rest.slots(), false));
         Room room = rest.with(new Floor(nextVersion(), Names.STAGE, false));
         feed.publish(room);
         return announce(Event.Type.FLOOR_GRANTED, room, Names.STAGE, atMs);
@@ -478,8 +522,7 @@ public final class RoomRules {
     }
 
     private void fence(Room room) {
-        fences.add(new Fence(
-                nextVersion(), room.id(), room.name(), List.of(room.slotA(), room.slotB()), room.fastHandoff()));
+        fences.add(new Fence(nextVersion(), room.id(), room.name(), room.slots(), room.fastHandoff()));
     }
 
     private Room announce(Event.Type type, Room room, String participant, long atMs) {

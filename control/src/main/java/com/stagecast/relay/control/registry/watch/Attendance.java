@@ -9,6 +9,7 @@ import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.census.Census;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.name.Names;
@@ -156,6 +157,15 @@ public final class Attendance {
             Node other = catalog.broker(room, slot.lane().other());
             return other == null || each.getValue().reportOf(other.name(), nowNs) == null;
         });
+    }
+
+    /** Whether each who has the floor is connected to both of the room's brokers, or to neither. */
+    public boolean areAtBothBrokers(Room room) {
+        return Stream.concat(
+                        Stream.of(room.floor().speaker()),
+                        room.stageWithFloor().voices().stream().map(Stage.Voice::participant))
+                .flatMap(name -> Stream.ofNullable(sightings.get(new Speaker(room.id(), name))))
+                .allMatch(sighting -> sighting.reports.isEmpty() || isAtBothBrokers(sighting, room, env.nowNs()));
     }
 
     void onAbsent(String broker, Census.Absent line) {
