@@ -160,7 +160,7 @@ public final class Registry implements Machine, Operations {
         coverage = new Coverage(env, mesh.clock(), mesh.catalog(), rolls);
         franchise = new Franchise(state, voters, brokers, rolls);
         warden = new Warden(env, mesh.clock(), state, brokers, voters, coverage, rolls, proposer);
-        mover = new RoomMover(state, distances, warden, rolls.speakers);
+        mover = new RoomMover(env, state, distances, warden, rolls.speakers, proposer);
         barrier = new Barrier(env, mesh, state, voters, brokers, warden, proposer);
         lostRemovals = new LostRemovals(env, context.keys(), mesh.catalog(), proposer::propose);
         Spread spread = new Spread(mesh.catalog(), voters, brokers);
@@ -377,8 +377,8 @@ public final class Registry implements Machine, Operations {
                 }
                 return tendAtNs;
             }
-            warden.tend(leading);
-            mover.tend();
+            warden.tend(leading, mover.areRoomsMoving());
+            mover.tend(now);
             voters.forgetTheDeparted();
             lapses.tend(now, leading, proposer);
             quotas.tend(now, leading, proposer::propose);
@@ -452,7 +452,11 @@ public final class Registry implements Machine, Operations {
             when from.role() == Role.BROKER -> distances.onReport(from.node(), distance);
             case FenceMessage.Settle settle when from.role() == Role.BROKER -> barrier.onSettle(from, settle);
             case FenceMessage.Settled settled when from.role() == Role.BROKER -> barrier.onSettled(from, settled);
-            case FenceMessage.Promise promise when from.role() == Role.BROKER -> barrier.onPromise(from, promise);
+            case FenceMessage.Promise promise
+            when from.role() == Role.BROKER -> {
+                brokers.onPromise(from);
+                barrier.onPromise(from, promise);
+            }
             default -> throw new MalformedException("not a fence message for the registry");
         }
     }

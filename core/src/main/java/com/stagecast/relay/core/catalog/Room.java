@@ -68,11 +68,6 @@ public record Room(
         return with(options.with(newMoves));
     }
 
-    /** Main rooms have slots of their own, a cap's quotas are fenced by the slots, and a recording may hold a place for its mix there. */
-    public boolean followsItsPeople() {
-        return !isMain() && !isCapped() && options.recording() == 0;
-    }
-
     public Quotas quotas() {
         return options.quotas();
     }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.broker;
 
 import com.stagecast.relay.core.catalog.Catalog;
+import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.core.catalog.Moves;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
@@ -10,6 +11,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.stream.Publisher;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -85,7 +87,9 @@ final class Detours {
 
     private void review(long id) {
         Room room = bridges.subscribers(id).length == 0 ? null : catalog.room(id);
-        Whereabouts people = room == null || !room.followsItsPeople() || mixes.isMixed(room) ? null : peopleOf(room);
+        // Another broker may have no place for a mix that is made on demand.
+        Whereabouts people =
+                room == null || (MixKind.of(room) == MixKind.ON_DEMAND && mixes.isMixed(room)) ? null : peopleOf(room);
         if (room == null || people == null) {
             told.remove(id);
             return;
@@ -120,7 +124,8 @@ final class Detours {
         Set<String> onAir = new TreeSet<>();
         Set<String> speakers = new TreeSet<>();
         for (Microphone microphone : microphones.in(room.id())) {
-            for (Connection connection : microphone.connections) {
+            for (Connection connection :
+                    microphone.speaker.equals(Names.STAGE) ? List.<Connection>of() : microphone.connections) {
                 String region = regionOf(connection, own);
                 speakers.add(region);
                 if (room.givesFloorTo(microphone.speaker)) {

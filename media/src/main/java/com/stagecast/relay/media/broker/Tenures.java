@@ -59,7 +59,7 @@ final class Tenures {
                 && left.isHeldBy(self)
                 && Math.max(left.epoch(), slot.epoch()) < moves.since()
                 && !room.notice().isGiven()
-                && room.followsItsPeople();
+                && room.options().recording() == 0;
         return carriesOn ? admit(left, frame, nowNs) : null;
     }
 

@@ -7,10 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
-import com.stagecast.relay.core.catalog.Moves;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
+import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.drill.rig.Layout;
+import com.stagecast.relay.drill.rig.Pools;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
@@ -32,7 +33,7 @@ class RoomMoveTest {
 
     @Test
     void aRoomComesToItsPeopleWithNoLossAndStaysThere() {
-        Stage stage = farApart();
+        Stage stage = farApart(Pools.DEFAULT);
         String home = regionsWithoutABroker(stage).getFirst();
         String fan = "fan-" + home;
 
@@ -54,15 +55,25 @@ class RoomMoveTest {
     }
 
     @Test
-    void aMainRoomIsNotMoved() {
-        Stage stage = new Stage(4, 1);
+    void aMainRoomGoesStraightToASpareBesideItsSpeaker() {
+        Stage stage = farApart(new Pools(0, 0, true));
+        stage.cluster.ok(new Write.CreateRoom("side", List.of(), RoomInfo.Handoff.BARRIER, ""));
+        String home = regionsWithoutABroker(stage).getFirst();
         submit(stage, new Command.Promote(room(stage).id(), 1));
-        stage.world.runUntil(() -> room(stage).isMain(), SECOND);
 
-        submit(stage, moveOf(stage));
-        stage.world.runFor(SECOND);
+        stage.listen("fan-" + home, Layout.cellName(REGIONS.indexOf(home)));
+        stage.speak("dan-" + home);
+        stage.grant("dan-" + home);
+        stage.world.runFor(5 * SECOND);
 
-        assertThat(room(stage).moves()).isEqualTo(Moves.NONE);
+        assertThat(room(stage).slots())
+                .map(stage.catalog()::slot)
+                .filteredOn(Slot::isMain)
+                .map(slot -> stage.catalog().node(slot.broker()).region())
+                .contains(home);
+        assertThat(stage.catalog().slots())
+                .filteredOn(slot -> !slot.isMain())
+                .allMatch(slot -> slot.epoch() < room(stage).id(), "keeps its broker");
     }
 
     /** The slot that it comes back to has had its broker all along, in an epoch that is older than the move. */
@@ -148,8 +159,9 @@ class RoomMoveTest {
     }
 
     /** Regions are 70 ms apart. A client is in the region that its name ends with, or else beside the room's broker in lane A. */
-    private static Stage farApart() {
-        Stage stage = new Stage(new Scale(4, 2, 100, REGIONS, 0, 0, 0, Servers.DEFAULT), 1, RoomInfo.Handoff.BARRIER);
+    private static Stage farApart(Pools pools) {
+        Stage stage =
+                new Stage(new Scale(4, 2, 100, REGIONS, 0, 0, 0, Servers.DEFAULT, pools), 1, RoomInfo.Handoff.BARRIER);
         Map<String, String> regions =
                 stage.cluster.layout().nodes().stream().collect(Collectors.toMap(Node::name, Node::region));
         String others = stage.catalog().broker(room(stage), Lane.A).region();

@@ -14,12 +14,10 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -178,8 +176,8 @@ public final class QuotaKeeper {
 
     /** A broker that gets a slot later has at least the version that gave it. */
     private boolean hasReachedBrokers(Room room) {
-        return Arrays.stream(Lane.values())
-                .map(lane -> catalog.slot(room.slot(lane)))
+        return room.slots().stream()
+                .map(catalog::slot)
                 .allMatch(slot -> slot == null
                         || slot.isPast(room.quotas().version())
                         || brokers.hasReached(slot.lastHolder(), room.quotas().version()));

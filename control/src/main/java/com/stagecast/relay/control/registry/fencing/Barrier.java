@@ -350,11 +350,7 @@ public final class Barrier {
                 return againNs;
             }
             if (now >= passAtNs) {
-                if (fence.isOfRoom()) {
-                    proposer.propose(new Command.Pass(fence.version()));
-                } else {
-                    warden.onPassed(fence);
-                }
+                proposer.propose(new Command.Pass(fence.version()));
                 proposeAtNs = now + PROPOSE_AGAIN_NS;
                 passAtNs = proposeAtNs;
             }

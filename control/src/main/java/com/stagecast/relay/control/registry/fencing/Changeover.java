@@ -38,6 +38,9 @@ final class Changeover {
     /** Patience is counted in rounds, of which a leader that is not listening has none. */
     private static final long ROUNDS_BEFORE_DEPOSING = BrokerWatch.SILENT_AFTER_NS / ROUND_NS;
 
+    /** A broker that keeps making other promises is only behind. To replace it would take seconds, and load its successor more. */
+    private static final long ROUNDS_BEFORE_DEPOSING_THE_BUSY = 5 * Timing.SECOND / ROUND_NS;
+
     /** A log that is slow must not get more work for it. */
     private static final long LONGEST_REPEAT_NS = 4 * ROUND_NS;
 
@@ -282,8 +285,10 @@ final class Changeover {
                 && (askedNs == NEVER || side.promise != null));
         for (Side side : sides) {
             Slot slot = side.slot();
-            boolean overdue = side.roundsUnanswered > ROUNDS_BEFORE_DEPOSING
-                    || brokers.silentNs(slot.broker()) >= BrokerWatch.SILENT_AFTER_NS;
+            boolean isAtWork = brokers.hasPromisedSince(slot.broker(), env.nowNs() - BrokerWatch.SILENT_AFTER_NS);
+            boolean overdue =
+                    side.roundsUnanswered > (isAtWork ? ROUNDS_BEFORE_DEPOSING_THE_BUSY : ROUNDS_BEFORE_DEPOSING)
+                            || brokers.silentNs(slot.broker()) >= BrokerWatch.SILENT_AFTER_NS;
             if (carried && overdue && side.silentAtNs == NEVER && !slot.broker().isEmpty() && deposable.test(slot)) {
                 warden.deposeUnlessNeeded(slot, Warden.Reason.NO_PROMISE);
             }

@@ -93,7 +93,7 @@ final class Successors {
     }
 
     /** Whether the brokers that could take a slot are in more than one region. */
-    boolean spanRegions() {
+    private boolean spanRegions() {
         return catalog.nodes(Role.BROKER).stream()
                         .filter(node -> node.drainByMs() == 0 && brokers.steadyNs(node.name()) >= STEADY_NS)
                         .map(Node::region)

@@ -2,8 +2,6 @@ package com.stagecast.relay.control.registry.placement;
 
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.state.Command;
-import com.stagecast.relay.control.registry.state.Fence;
-import com.stagecast.relay.control.registry.state.Fences;
 import com.stagecast.relay.control.registry.state.Placement;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.watch.BrokerWatch;
@@ -16,11 +14,9 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,8 +36,8 @@ public final class Warden {
 
     private static final long PATIENCE_NS = Successors.PATIENCE_NS;
 
-    /** A move takes one to two seconds, and has the room's speakers dial again. This many cost the log about 400 commands a second. */
-    private static final int MOST_ROOMS_MOVING = 128;
+    /** Hosts that are started together can be this far apart. */
+    private static final long FIRST_START_NS = 30 * Timing.SECOND;
 
     private final Env env;
     private final ClusterClock clock;
@@ -54,10 +50,16 @@ public final class Warden {
     private final Proposer proposer;
     private final Successors successors;
     private final Map<Integer, Tenure> tenures = new HashMap<>();
-    private Optional<Regrouping> regrouping = Optional.empty();
-    private final Fences fences;
-    private boolean letsRoomsMove;
-    private final Set<Command> proposedMoves = new HashSet<>();
+    private Plan plan = Plan.WAIT;
+
+    /** What the last look found to do. */
+    private enum Plan {
+        NOTHING,
+        /** A slot should move, and may not yet. */
+        HELD_UP,
+        /** A slot is moving, or is not well. */
+        WAIT
+    }
 
     /** Why a broker loses its slot. */
     public enum Reason {
@@ -65,8 +67,7 @@ public final class Warden {
         NO_PROMISE("a hand-off is waiting for its answer"),
         REACHES_NO_CELL("no bridge reaches it"),
         DRAINED("it is being drained"),
-        BETTER_PLACE("another broker is idle, or is in a region apart from its rooms' other lane"),
-        REGROUPING("rooms are moving between slots");
+        BETTER_PLACE("another broker is idle, or is in a region apart from its rooms' other lane");
 
         private final String why;
 
@@ -101,7 +102,7 @@ public final class Warden {
         this.clock = clock;
         this.catalog = state.catalog();
         this.placement = state.placement();
-        this.fences = state.fences();
+
         this.brokers = brokers;
         this.voters = voters;
         this.coverage = coverage;
@@ -111,7 +112,7 @@ public final class Warden {
     }
 
     /** Every member keeps watch, so that a new leader need not start over. */
-    public void tend(boolean leading) {
+    public void tend(boolean leading, boolean areRoomsMoving) {
         env.counters()
                 .get("slots_unanswered")
                 .set(catalog.slots().stream()
@@ -135,33 +136,25 @@ public final class Warden {
                 fill(slot);
             }
         }
-        regrouping = regrouping.filter(each -> leading && (each.isUnderWay() || proposer.isOnItsWay(deposal(each.to))));
-        proposedMoves.removeIf(move -> !proposer.isOnItsWay(move));
-        letsRoomsMove = leading && isAllWell();
-        if (letsRoomsMove) {
-            planMove();
+        if (!leading || !isAllWell()) {
+            plan = Plan.WAIT;
+        } else {
+            planMove(areRoomsMoving);
         }
     }
 
-    /** Single rooms move only while no slot does, or is waiting to. */
+    /** Single rooms move only while all is well, and no slot is about to. */
     boolean letsRoomsMove() {
-        return letsRoomsMove && roomsMoving() < MOST_ROOMS_MOVING;
+        return plan != Plan.WAIT;
     }
 
-    private int roomsMoving() {
-        return fences.moves() + proposedMoves.size();
-    }
-
-    void moveUnlessNeeded(Room room, Slot to) {
-        Command move = new Command.Move(room.id(), room.slot(to.lane()), to.id());
-        if (mayMove(room, to) && proposedMoves.add(move)) {
-            env.counters().get("room_moves_total").increment();
-            proposer.propose(move);
-        }
+    /** Whether some slot should have another broker, which may also part its rooms' lanes. */
+    boolean wantsToMoveASlot() {
+        return plan != Plan.NOTHING;
     }
 
     /** Whether the lane that stays could carry the room alone, and the new broker reaches all that the old one does. */
-    private boolean mayMove(Room room, Slot to) {
+    boolean mayMove(Room room, Slot to) {
         Node leaving = catalog.broker(room, to.lane());
         Node next = catalog.node(to.broker());
         Slot staying = catalog.slot(room.slot(to.lane().other()));
@@ -174,32 +167,19 @@ public final class Warden {
                 && standsIn(to, leaving);
     }
 
-    /** Deposing either broker of a room's move stops that lane at once. So a slot waits for those, and no more rooms start meanwhile. */
-    private void deposeAsPlanned(Slot slot, Reason reason) {
-        letsRoomsMove = false;
-        if (roomsMoving() == 0) {
-            depose(slot, reason);
-        }
+    /** See {@link Successors#spareBeside}. */
+    Optional<Node> spareBeside(Slot slot) {
+        return Optional.ofNullable(catalog.node(slot.broker())).flatMap(successors::spareBeside);
     }
 
     private void fill(Slot slot) {
-        regrouping
-                .flatMap(each -> each.ownerOf(slot.id()))
-                .filter(brokers::isAnswering)
-                .or(() -> successors.of(slot, 0).map(Node::name))
+        successors
+                .of(slot, 0)
+                .map(Node::name)
                 .ifPresent(next -> proposer.propose(
                         slot.deposed().isEmpty()
                                 ? new Command.Fill(slot.id(), slot.epoch(), next)
                                 : new Command.Nominate(slot.id(), slot.epoch(), next)));
-    }
-
-    /** A slot's barrier has passed. */
-    public void onPassed(Fence fence) {
-        regrouping
-                .filter(each -> each.ownerOf(fence.slots().getFirst()).isPresent())
-                .map(each -> each.onPassed(fence))
-                .orElseGet(() -> Optional.of(new Command.Pass(fence.version())))
-                .ifPresent(proposer::propose);
     }
 
     /** Nor while the slot's barrier could not pass. */
@@ -275,7 +255,8 @@ public final class Warden {
         long silentNs = !brokers.isListening() && coverage.isUnheard(holder)
                 ? brokers.unansweredNs(holder.name())
                 : brokers.silentNs(holder.name());
-        if (silentNs < BrokerWatch.SILENT_AFTER_NS) {
+        boolean mayBeStarting = !brokers.hasEverAnswered(holder.name()) && placement.rooms(slot) == 0;
+        if (silentNs < (mayBeStarting ? FIRST_START_NS : BrokerWatch.SILENT_AFTER_NS)) {
             return false;
         }
         boolean otherLaneAnswers = catalog.slots().stream()
@@ -297,58 +278,21 @@ public final class Warden {
                         && !proposer.isOnItsWay(deposal(slot)));
     }
 
-    private void planMove() {
+    /** Deposing either broker of a room's move would stop that lane at once, so a slot waits for the rooms that are moving. */
+    private void planMove(boolean areRoomsMoving) {
         List<Slot> wanted = successors.toMove();
-        Optional<Slot> whole = wanted.stream().filter(this::mayMove).findFirst();
-        if (whole.isPresent()) {
-            deposeAsPlanned(
-                    whole.get(),
-                    isHeldBy(whole.get(), holder -> holder.drainByMs() != 0) ? Reason.DRAINED : Reason.BETTER_PLACE);
-            return;
-        }
-        regrouping = catalog.slots().stream()
-                .filter(placement::isMixed)
-                .flatMap(slot -> separateMainRooms(slot).stream())
-                .findFirst();
-        if (regrouping.isEmpty() && wanted.isEmpty() && successors.spanRegions()) {
-            regrouping =
-                    Regrouping.acrossRegions(catalog, placement).filter(each -> mayMove(each.from) && mayMove(each.to));
-        }
-        regrouping.ifPresent(
-                each -> List.of(each.from, each.to).forEach(slot -> deposeAsPlanned(slot, Reason.REGROUPING)));
-    }
-
-    /**
-     * Plans the move of a slot's main rooms to a spare, which is first given a main slot. Among thousands of small rooms some speaker
-     * always reaches one broker only, so only a main room's speaker can hold this move up.
-     */
-    private Optional<Regrouping> separateMainRooms(Slot from) {
-        Optional<Node> spare = Optional.ofNullable(catalog.node(from.broker())).flatMap(successors::spareBeside);
-        if (spare.isEmpty()) {
-            return Optional.empty();
-        }
-        List<Slot> mainSlots = catalog.slots().stream()
-                .filter(slot -> slot.isMain() && slot.lane() == from.lane())
-                .toList();
-        Optional<Slot> its = mainSlots.stream()
-                .filter(slot -> slot.isHeldBy(spare.get().name()))
-                .findFirst();
-        // Slots are never removed. One that is doubled up on another broker comes to the spare by a planned move.
-        long regions =
-                catalog.nodes(Role.BROKER).stream().map(Node::region).distinct().count();
-        if (its.isEmpty() && mainSlots.size() < regions) {
-            proposer.propose(new Command.AddMainSlot(
-                    catalog.slots().size() + 1, spare.get().name()));
-        }
-        return its.filter(to -> mayMove(to) && !rolls.hasHolderToItself(from, Room::isMain) && mayDepose(from))
-                .map(to -> Regrouping.ofMainRooms(catalog, placement, from, to))
-                .filter(Regrouping::movesAny);
+        Optional<Slot> next = wanted.stream().filter(this::mayMove).findFirst();
+        plan = next.isPresent() ? Plan.WAIT : wanted.isEmpty() ? Plan.NOTHING : Plan.HELD_UP;
+        next.filter(_ -> !areRoomsMoving)
+                .ifPresent(slot -> depose(
+                        slot,
+                        isHeldBy(slot, holder -> holder.drainByMs() != 0) ? Reason.DRAINED : Reason.BETTER_PLACE));
     }
 
     /** A speaker who reaches no other broker holds a move up, or until the deadline if it is for a drain. */
     private boolean mayMove(Slot slot) {
         boolean isOverdue = isHeldBy(slot, holder -> holder.drainByMs() != 0 && clock.nowMs() >= holder.drainByMs());
-        return (isOverdue || !rolls.hasHolderToItself(slot, _ -> true)) && mayDepose(slot);
+        return (isOverdue || !rolls.hasHolderToItself(slot)) && mayDepose(slot);
     }
 
     private Tenure tenure(Slot slot) {

@@ -100,7 +100,7 @@ public sealed interface Command {
     /** A call that creates a room, on the slots that the leader has chosen. */
     record Place(Call call, int slotA, int slotB) implements Command {}
 
-    /** The barriers of two slots of one lane have passed, and these rooms go from the first slot to the second. */
+    /** In older logs: the barriers of two slots of one lane have passed, and these rooms go from the first slot to the second. */
     record Regroup(long fromFence, long toFence, List<Long> rooms) implements Command {}
 
     /** Starts to move one room between two slots of a lane. */

@@ -189,10 +189,7 @@ public final class RoomRules {
     }
 
     boolean mayMove(Room room) {
-        return room.followsItsPeople()
-                && !room.moves().isUnderWay()
-                && fences.oldestOf(room.name()) == Long.MAX_VALUE
-                && !restoreBarrier.isUp();
+        return !room.moves().isUnderWay() && fences.oldestOf(room.name()) == Long.MAX_VALUE && !restoreBarrier.isUp();
     }
 
     private static boolean isHeld(Slot slot) {

@@ -26,7 +26,6 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +139,7 @@ public final class Attendance {
         }
     }
 
-    boolean hasHolderToItself(Slot slot, Predicate<Room> counts) {
+    boolean hasHolderToItself(Slot slot) {
         long nowNs = env.nowNs();
         return watched.entrySet().stream().anyMatch(each -> {
             Report here = each.getValue().reportOf(slot.broker(), nowNs);
@@ -148,7 +147,6 @@ public final class Attendance {
                     ? catalog.room(each.getKey().room())
                     : null;
             if (room == null
-                    || !counts.test(room)
                     || room.slot(slot.lane()) != slot.id()
                     || !(room.floor().isHeldBy(each.getKey().participant())
                             || room.stageWithFloor().voice(each.getKey().participant()) != null)) {

@@ -29,6 +29,7 @@ public final class BrokerWatch {
     private final Env env;
     private final Mesh mesh;
     private final Map<String, Answers> answers = new HashMap<>();
+    private final Map<String, Long> promisedNs = new HashMap<>();
     private final Writer out = new Writer();
 
     private long probedNs;
@@ -46,6 +47,19 @@ public final class BrokerWatch {
         Answers old = answers.get(broker.node());
         long sinceNs = old != null && now - old.lastNs() < SILENT_AFTER_NS ? old.sinceNs() : now;
         answers.put(broker.node(), new Answers(sinceNs, now, mesh.hearing().listenedNs(), ack.missedUpTo()));
+    }
+
+    public void onPromise(Link broker) {
+        promisedNs.put(broker.node(), env.nowNs());
+    }
+
+    /** For any room. */
+    public boolean hasPromisedSince(String broker, long sinceNs) {
+        return promisedNs.getOrDefault(broker, Long.MIN_VALUE) >= sinceNs;
+    }
+
+    public boolean hasEverAnswered(String broker) {
+        return answers.containsKey(broker);
     }
 
     /** See {@link FenceMessage.Ack}. */
@@ -96,6 +110,7 @@ public final class BrokerWatch {
             probedNs = now;
             mesh.links(Role.BROKER).forEach(link -> link.send(PROBE.write(out)));
             answers.keySet().removeIf(broker -> mesh.catalog().node(broker) == null);
+            promisedNs.keySet().retainAll(answers.keySet());
         }
         return probedNs + PROBE_INTERVAL_NS;
     }

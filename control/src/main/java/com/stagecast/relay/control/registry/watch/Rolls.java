@@ -32,7 +32,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 
 /** What the brokers' {@link Census} says. Every member hears them, so a new leader has it at hand. */
 public final class Rolls {
@@ -187,8 +186,8 @@ public final class Rolls {
     }
 
     /** Whether the holder of one of a slot's rooms has had the time to reach both brokers, and has reached only this one. */
-    public boolean hasHolderToItself(Slot slot, Predicate<Room> counts) {
-        return speakers.hasHolderToItself(slot, counts);
+    public boolean hasHolderToItself(Slot slot) {
+        return speakers.hasHolderToItself(slot);
     }
 
     /** Forgets who has gone. The leader also proposes what the records have yet to show. */
