@@ -54,6 +54,11 @@ public final class Mixers {
     public interface Host {
         /** From now on keeps a {@link Mixer} running for each of these, and closes those of any others. It does not wait. */
         void mix(List<Job> jobs);
+
+        /** Whether some mixer is only waiting for its first process to start. */
+        default boolean isStarting() {
+            return false;
+        }
     }
 
     private record Mixed(Job job, int slot, MixKind kind, long neededNs) {}
@@ -94,7 +99,7 @@ public final class Mixers {
         List.copyOf(mixed.keySet()).forEach(id -> review(id, false));
         List.copyOf(refused).forEach(id -> review(id, false));
         List<Long> failing = mixed.keySet().stream()
-                .filter(id -> !hasMixer(Objects.requireNonNull(catalog.room(id))))
+                .filter(id -> !host.isStarting() && !hasMixer(Objects.requireNonNull(catalog.room(id))))
                 .toList();
         for (Link member : mesh.links(Role.REGISTRY)) {
             refused.forEach(id -> reports.add(member, out -> out.varint(id).bool(true)));

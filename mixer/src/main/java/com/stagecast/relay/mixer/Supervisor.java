@@ -40,6 +40,7 @@ public final class Supervisor implements Mixers.Host {
     private final List<Group> groups = new ArrayList<>();
     private boolean keepsSpare;
     private long looks;
+    private volatile boolean isStarting;
 
     /** A process that runs mixers. None of these methods waits. */
     public interface Worker extends Mixers.Host {
@@ -114,6 +115,12 @@ public final class Supervisor implements Mixers.Host {
         }
     }
 
+    /** Any thread may ask. A worker that replaces a failed one does not count. */
+    @Override
+    public boolean isStarting() {
+        return isStarting;
+    }
+
     public void look() {
         looks++;
         groups.stream().filter(group -> !group.hasFailed).forEach(this::watch);
@@ -123,6 +130,7 @@ public final class Supervisor implements Mixers.Host {
             }
         }
         keepOneSpare();
+        isStarting = groups.stream().anyMatch(group -> group.takesMore && group.answers == 0 && !group.hasFailed);
         workers.set(groups.stream()
                 .filter(group -> !group.hasFailed && group.answers > 0)
                 .count());

@@ -19,11 +19,12 @@ class SupervisorTest {
     private final Supervisor supervisor = new Supervisor(Fake::new, counters, false);
     private long poison;
     private boolean startsWell = true;
+    private boolean startsSlowly;
 
     private final class Fake implements Supervisor.Worker {
         List<Long> ids = List.of();
         boolean isAlive = startsWell;
-        boolean isStalled;
+        boolean isStalled = startsSlowly;
         long answers;
 
         Fake() {
@@ -147,6 +148,20 @@ class SupervisorTest {
         startsWell = true;
         run(6);
         assertThat(mixed()).containsExactly(FINAL);
+    }
+
+    @Test
+    void onlyAFirstWorkerThatHasYetToAnswerCountsAsStarting() {
+        startsSlowly = true;
+        supervisor.mix(jobs(1));
+        run(3);
+        assertThat(supervisor.isStarting()).isTrue();
+
+        started.getFirst().kill();
+        run(3);
+
+        assertThat(started).hasSize(2);
+        assertThat(supervisor.isStarting()).isFalse();
     }
 
     private static List<Job> jobs(int count) {

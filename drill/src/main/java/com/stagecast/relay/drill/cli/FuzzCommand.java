@@ -55,6 +55,9 @@ public final class FuzzCommand implements Callable<Integer> {
     @Option(names = "--browsers", description = RandomCommand.BROWSERS)
     private boolean browsers;
 
+    @Option(names = "--moves", description = RandomCommand.MOVES)
+    private boolean moves;
+
     @Option(
             names = "--sources",
             description = "Has stages and second sources on three hosts, which fail or are cut, also one way.")
@@ -104,10 +107,11 @@ public final class FuzzCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--handoffs goes with neither FILE nor --harsh");
         }
         boolean judgesItself = sources || stages || recordings || caps || upgrades;
-        if ((stolen || shared) && (failover || judgesItself || !files.isEmpty())) {
+        if ((stolen || shared || moves) && (failover || judgesItself || !files.isEmpty())) {
             throw new IllegalArgumentException(
-                    "--stolen-time and --shared-link go only with the default schedules and --harsh");
+                    "--stolen-time, --shared-link and --moves go only with the default schedules and --harsh");
         }
+
         if (browsers && (failover || sources || recordings || upgrades || !files.isEmpty())) {
             throw new IllegalArgumentException(
                     "--browsers goes with none of FILE, --failover, --sources, --recordings and --upgrades");
@@ -148,6 +152,7 @@ public final class FuzzCommand implements Callable<Integer> {
                 + (handoffs ? " --handoffs" : "")
                 + (stolen ? " --stolen-time" : "")
                 + (shared ? " --shared-link" : "")
+                + (moves ? " --moves" : "")
                 + (browsers ? " --browsers" : "");
         return new Series(
                 "random" + kind,
@@ -156,6 +161,7 @@ public final class FuzzCommand implements Callable<Integer> {
                             ? RandomLosses.toToml(seed, handoffs)
                             : RandomScenario.usual(seed, harsh).toToml(handoffs);
                     toml = shared ? RandomScenario.usual(seed, harsh).withSharedLink(toml) : toml;
+                    toml = moves ? RandomScenario.withMoves(toml) : toml;
                     toml = browsers ? RandomScenario.withBrowsers(toml) : toml;
                     return Scenario.parse(stolen ? RandomScenario.withStolenTime(toml) : toml);
                 },

@@ -17,6 +17,7 @@ public final class RandomCommand implements Runnable {
 
     static final String BROWSERS = "Has most listeners use the browser client, on WebRTC or WebSocket.";
 
+    static final String MOVES = "Has speakers in far regions, whom their room follows, and judges only safety.";
     static final String SHARED = "Puts some listeners behind one link, which dips.";
 
     @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -40,6 +41,9 @@ public final class RandomCommand implements Runnable {
     @Option(names = "--browsers", description = BROWSERS)
     private boolean browsers;
 
+    @Option(names = "--moves", description = MOVES)
+    private boolean moves;
+
     @Option(names = "--faults", paramLabel = "N", description = "How many. Default: as in 'drill fuzz'.")
     private int faults;
 
@@ -57,10 +61,12 @@ public final class RandomCommand implements Runnable {
         if (harsh && handoffs) {
             throw new IllegalArgumentException("--harsh judges no silence, so it does not go with --handoffs");
         }
+
         if (failover) {
             if (harsh
                     || stolen
                     || shared
+                    || moves
                     || browsers
                     || faults != 0
                     || listeners != RandomScenario.USUAL_LISTENERS
@@ -76,6 +82,7 @@ public final class RandomCommand implements Runnable {
         int count = faults == 0 ? RandomScenario.usual(seed, harsh).faults() : faults;
         RandomScenario random = new RandomScenario(seed, harsh, count, listeners, settleS);
         String toml = shared ? random.withSharedLink(random.toToml(handoffs)) : random.toToml(handoffs);
+        toml = moves ? RandomScenario.withMoves(toml) : toml;
         toml = browsers ? RandomScenario.withBrowsers(toml) : toml;
         System.out.print(stolen ? RandomScenario.withStolenTime(toml) : toml);
     }

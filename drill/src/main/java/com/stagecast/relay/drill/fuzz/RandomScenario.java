@@ -61,6 +61,14 @@ public record RandomScenario(long seed, boolean harsh, int faults, int listeners
         return toml.replace("[scale]\n", "[scale]\nshards = 2\n") + "\n[[stolen_time]]\n";
     }
 
+    /** Any schedule, with speakers in regions so far apart that their room keeps moving. One lane alone is too slow there, so only safety is judged. */
+    public static String withMoves(String toml) {
+        return toml.replaceFirst("cells = \\d+", "cells = 4")
+                .replaceFirst("regions = .*\nregion_rtt_ms = .*", "regions = 4\nregion_rtt_ms = [130, 180]")
+                .replace("speakers = 3\n", "speakers = 3\nspeakers_in_different_cells = true\n")
+                .replaceFirst("(?s)\\[pass].*", "[pass]\nzero = [" + SAFETY + "]\n");
+    }
+
     /** Any schedule, with most of its listeners in the browser client. */
     public static String withBrowsers(String toml) {
         return "listener_clients = { sdk = 0.3, webrtc = 0.45, websocket = 0.25 }\n" + toml;

@@ -49,6 +49,14 @@ class RandomSchedulesTest {
 
     /** The servers' threads stall and run each other's turns, and the simulation fails if RTP leaves out of order. */
     @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    @Slow
+    void roomsThatKeepMovingStaySafe(long seed) {
+        assertHeld(SeedRun.run(Scenario.parse(
+                RandomScenario.withMoves(RandomScenario.usual(seed, false).toToml()))));
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, false", "2, false", "3, false", "4, false", "1, true", "2, true"})
     @Slow
     void browsersKeepThePromisesOnSlowMachines(long seed, boolean harsh) {

@@ -63,6 +63,11 @@ final class MixerProcesses implements Mixers.Host, AutoCloseable {
     }
 
     @Override
+    public boolean isStarting() {
+        return supervisor.isStarting();
+    }
+
+    @Override
     public void close() {
         thread.close();
         supervisor.close();

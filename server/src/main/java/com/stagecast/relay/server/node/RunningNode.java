@@ -435,7 +435,7 @@ public final class RunningNode implements AutoCloseable {
                 site,
                 credentials.keyring(),
                 health.counters("mixer"),
-                Rehearsal.isWanted(System.getenv(Rehearsal.VARIABLE), config.advertisedIp())));
+                !Rehearsal.isOff(System.getenv(Rehearsal.VARIABLE))));
     }
 
     private Broker broker(NodeContext context, Mixers.Host mixers) {

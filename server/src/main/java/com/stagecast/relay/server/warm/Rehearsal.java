@@ -72,6 +72,10 @@ public final class Rehearsal implements AutoCloseable {
         thread = Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(cold));
     }
 
+    public static boolean isOff(@Nullable String setting) {
+        return "off".equals(setting);
+    }
+
     /** By default a node on loopback has none: it gets no crowd, and shares its cores with a whole cluster. */
     public static boolean isWanted(@Nullable String setting, InetAddress advertised) {
         return switch (setting) {
