@@ -16,6 +16,7 @@ public final class DelayLine {
     private final Counter overflow;
     private long nextNs = Long.MAX_VALUE;
     private long releasedSinceNs;
+    private long releasedDueNs;
     private long added;
     private int size;
 
@@ -67,6 +68,7 @@ public final class DelayLine {
             first = --size == 0 ? null : rest.remove();
             nextNs = first == null ? Long.MAX_VALUE : first.dueNs;
             releasedSinceNs = held.sinceNs;
+            releasedDueNs = held.dueNs;
             outlet.accept(held.peer, held.bytes, held.bytes.length);
         }
     }
@@ -74,6 +76,11 @@ public final class DelayLine {
     /** For an outlet: since when its datagram has waited. */
     public long releasedSinceNs() {
         return releasedSinceNs;
+    }
+
+    /** For an outlet: when its datagram was due. */
+    public long releasedDueNs() {
+        return releasedDueNs;
     }
 
     public long nextNs() {

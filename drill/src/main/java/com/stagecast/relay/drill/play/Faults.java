@@ -38,7 +38,9 @@ final class Faults {
     }
 
     void start() {
-        stage.scenario.thefts().forEach(theft -> stage.at(theft.atNs(), () -> stage.rig.steal(theft)));
+        stage.scenario.thefts().stream()
+                .filter(theft -> !theft.isOfListeners())
+                .forEach(theft -> stage.at(theft.atNs(), () -> stage.rig.steal(theft)));
         List<TimedFault> faults = stage.scenario.faults();
         for (int i = 0; i < faults.size(); i++) {
             TimedFault timed = faults.get(i);

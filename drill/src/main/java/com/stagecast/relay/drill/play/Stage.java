@@ -8,8 +8,11 @@ import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Rig;
 import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.rig.SharedLink;
+import com.stagecast.relay.drill.rig.StarvedHost;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.drill.scenario.Sharing;
+import com.stagecast.relay.drill.scenario.Theft;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,9 @@ final class Stage {
     /** By the name of the link. */
     final Map<String, SharedLink> sharedLinks = new HashMap<>();
 
+    /** The listeners are dealt round them, if there are any. */
+    final List<StarvedHost> starvedHosts = new ArrayList<>();
+
     private final long leadNs;
 
     /** The scenario's second 0 is {@code leadNs} on the rig's clock. */
@@ -56,6 +62,11 @@ final class Stage {
             Sharing sharing = each.link().shared();
             if (sharing != null) {
                 sharedLinks.put(each.link().name(), new SharedLink(sharing, leadNs, scenario.runNs()));
+            }
+        }
+        for (Theft theft : scenario.thefts()) {
+            for (int i = 0; theft.isOfListeners() && i < theft.hosts().size(); i++) {
+                starvedHosts.add(new StarvedHost(theft.ofMachine(i), leadNs + theft.atNs(), theft.listenerCostNs()));
             }
         }
         cells = new CopyOnWriteArrayList<>(rig.nodes().stream()

@@ -312,6 +312,9 @@ final class Visit implements ListenerEvents {
             if (place.shared != null) {
                 device.share(place.shared);
             }
+            if (place.client == Client.SDK && !stage.starvedHosts.isEmpty()) {
+                device.runOn(stage.starvedHosts.get(place.number % stage.starvedHosts.size()));
+            }
             if (place.client == Client.WHEP) {
                 device.stampArrivals();
             }

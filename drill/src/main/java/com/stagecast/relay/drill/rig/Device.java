@@ -70,6 +70,9 @@ public interface Device {
     /** Puts it behind a queue that others share, until it is closed. */
     void share(SharedLink link);
 
+    /** Has it wait for a machine that others share. */
+    void runOn(StarvedHost host);
+
     /** Adds, in both directions, the one-way delay from its link's far end to each server. */
     void setDistances(ToLongFunction<Address> oneWayNs);
 

@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.Bottleneck;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     private final List<Runnable> frozenTasks = new ArrayList<>();
     private @Nullable Machine machine;
     private @Nullable SharedLink shared;
+    private @Nullable Tenancy tenancy;
     private long frozenUntilNs = NEVER_FROZEN;
     private long stallFromNs = Long.MAX_VALUE;
     private long stallUntilNs = Long.MIN_VALUE;
@@ -53,6 +55,7 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     private boolean closed;
     private long delayNs;
     private long arrivedNs;
+    private long waitedNs;
 
     public LinkedDevice(Port port, Timer clock, long seed, LinkModel model, long wallOffsetMs, Watcher watcher) {
         this.port = port;
@@ -85,6 +88,9 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
 
     @Override
     public void wake() {
+        if (tenancy != null) {
+            tenancy.wake();
+        }
         port.wake();
     }
 
@@ -114,6 +120,11 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     }
 
     @Override
+    public void runOn(StarvedHost host) {
+        tenancy = new Tenancy(host);
+    }
+
+    @Override
     public void setDistances(ToLongFunction<Address> oneWayNs) {
         distanceNs = oneWayNs;
     }
@@ -140,7 +151,11 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         // The link's delay runs while the datagram waits for this thread, so a thread that is behind handles it once.
         long cameNs = nowNs - port.unreadNs();
         long queuedNs = shared == null ? 0 : shared.admit(datagram.remaining(), cameNs, luck);
-        if (queuedNs == Bottleneck.DROPPED || down.losses.loses(nowNs) || down.happens(extraLoss)) {
+        long carriedNs = tenancy == null ? 0 : tenancy.host.carry(nowNs);
+        if (queuedNs == Bottleneck.DROPPED
+                || carriedNs == Bottleneck.DROPPED
+                || down.losses.loses(nowNs)
+                || down.happens(extraLoss)) {
             watcher.onLost(true, type, nowNs);
             return;
         }
@@ -148,11 +163,13 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
             watcher.onAudio(false, nowNs);
         }
         for (int copies = down.duplicates() ? 2 : 1; copies > 0; copies--) {
-            long dueNs = down.dueNs(afterStallNs(cameNs + queuedNs)) + extraDelayNs + distanceNs.applyAsLong(from);
-            if (dueNs <= nowNs && frozenUntilNs <= nowNs && copies == 1 && inbound.isEmpty()) {
+            long dueNs = down.dueNs(afterStallNs(cameNs + queuedNs + carriedNs))
+                    + extraDelayNs
+                    + distanceNs.applyAsLong(from);
+            if (dueNs <= nowNs && frozenUntilNs <= nowNs && copies == 1 && inbound.isEmpty() && tenancy == null) {
                 delayNs = 0;
                 arrivedNs = cameNs;
-                deliver(from, datagram);
+                deliver(from, datagram, nowNs - dueNs);
             } else if (inbound.hold(cameNs, dueNs, from, datagram.array(), datagram.position(), datagram.remaining())) {
                 delayNs = Math.clamp(dueNs - nowNs, 0, delayNs);
             } else {
@@ -176,6 +193,12 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         return clock.nowNs() - arrivedNs;
     }
 
+    /** In whole milliseconds, since the timer that ends a link's delay is no finer. */
+    @Override
+    public long waitedNs() {
+        return waitedNs / Timing.MS * Timing.MS;
+    }
+
     @Override
     public long drillNs() {
         return clock.nowNs();
@@ -190,7 +213,9 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
             while (frozenUntilNs != NEVER_FROZEN && !frozenTasks.isEmpty()) {
                 frozenTasks.removeFirst().run();
             }
-            if (machine != null && !exchangingKeys) {
+            if (tenancy != null) {
+                machineDueNs = tenancy.onTick(nowNs);
+            } else if (machine != null && !exchangingKeys) {
                 machineDueNs = machine.onTick();
             }
         }
@@ -208,12 +233,13 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         if (watcher.isTraced()) {
             watcher.onJoinDatagram(new Reader(datagram).wrap(datagram, length), 0);
         }
-        if (up.losses.loses(nowNs) || up.happens(extraLoss)) {
+        long carriedNs = tenancy == null ? 0 : tenancy.onSend(nowNs);
+        if (carriedNs == Bottleneck.DROPPED || up.losses.loses(nowNs) || up.happens(extraLoss)) {
             watcher.onLost(false, datagram[0], nowNs);
             return;
         }
         for (int copies = up.duplicates() ? 2 : 1; copies > 0; copies--) {
-            long dueNs = up.dueNs(afterStallNs(nowNs)) + extraDelayNs + distanceNs.applyAsLong(to);
+            long dueNs = up.dueNs(afterStallNs(nowNs + carriedNs)) + extraDelayNs + distanceNs.applyAsLong(to);
             if (dueNs <= nowNs && outbound.isEmpty()) {
                 transmit(to, datagram, length);
             } else {
@@ -228,10 +254,14 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
 
     private void release(Address from, byte[] datagram, int length) {
         arrivedNs = inbound.releasedSinceNs();
-        deliver(from, new Reader(datagram));
+        if (tenancy == null) {
+            deliver(from, new Reader(datagram), clock.nowNs() - inbound.releasedDueNs());
+        } else {
+            tenancy.onArrival(from, datagram, clock.nowNs());
+        }
     }
 
-    private void deliver(Address from, Reader datagram) {
+    private void deliver(Address from, Reader datagram, long itsWaitNs) {
         if (model.timedBursts()) {
             up.losses.advance(clock.nowNs());
         }
@@ -243,7 +273,9 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         if (typeOf(datagram) == Datagram.OFFER && watcher.isJoining()) {
             exchangeKeys(from, new Reader(datagram.raw(datagram.remaining())));
         } else if (machine != null) {
+            waitedNs = itsWaitNs;
             machine.onDatagram(from, datagram);
+            waitedNs = 0;
         }
     }
 
@@ -310,6 +342,9 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
                 frozenTasks.add(task);
             } else if (!closed) {
                 task.run();
+                if (tenancy != null) {
+                    tenancy.wake();
+                }
             }
         });
     }
@@ -322,6 +357,54 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
     @Override
     public Counters counters() {
         return world.counters();
+    }
+
+    /** Makes the machine's datagrams and timers wait for a {@link StarvedHost}. */
+    private final class Tenancy {
+        final StarvedHost host;
+
+        private final DelayLine socket =
+                new DelayLine(BUFFER_DATAGRAMS, counters().dropped("device_buffer"));
+        private long tickAtNs;
+        private boolean isTickQueued;
+
+        Tenancy(StarvedHost host) {
+            this.host = host;
+        }
+
+        void onArrival(Address from, byte[] datagram, long nowNs) {
+            long waitNs = host.handle(nowNs);
+            if (waitNs != Bottleneck.DROPPED) {
+                socket.hold(nowNs, nowNs + waitNs, from, datagram, 0, datagram.length);
+            }
+        }
+
+        long onSend(long nowNs) {
+            host.handle(nowNs);
+            return host.carry(nowNs);
+        }
+
+        /** Has the machine ticked as soon as the host gets to it. */
+        void wake() {
+            tickAtNs = isTickQueued ? tickAtNs : 0;
+        }
+
+        /** Takes the drill's time, and returns the machine's. */
+        long onTick(long nowNs) {
+            boolean reads = socket.nextNs() <= nowNs;
+            socket.release(
+                    nowNs, (from, bytes, _) -> deliver(from, new Reader(bytes), nowNs - socket.releasedSinceNs()));
+            if (!reads && !isTickQueued && nowNs >= tickAtNs) {
+                isTickQueued = true;
+                tickAtNs = nowNs + host.lagNs(nowNs);
+            }
+            if (reads || nowNs >= tickAtNs) {
+                long dueNs = machine == null || exchangingKeys ? Long.MAX_VALUE : machine.onTick();
+                isTickQueued = false;
+                tickAtNs = nowNs + Math.min(Math.max(dueNs, nowNs()) - nowNs(), Timing.SECOND);
+            }
+            return nowNs() + Math.min(tickAtNs, socket.nextNs()) - nowNs;
+        }
     }
 
     /** Listens at an address that was given up, for audio that should have stopped. */

@@ -9,13 +9,25 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * A {@code stolen_time} table: from a time on, the voice servers' machines replay {@link StolenTime}. Unlike a fault it excuses
+ * A {@code stolen_time} table: from a time on, the voice servers' or the listeners' machines replay {@link StolenTime}. Unlike a fault it excuses
  * nothing, and faults still pick its victims.
  *
  * @param hosts the trace's hosts, which are dealt round the machines in their order. 0 spares a machine
+ * @param listenerCostNs 0 for the voice servers. Else the listeners are dealt round one machine for each host, where a datagram takes this long
  */
-public record Theft(long atNs, long forNs, List<Integer> hosts, int firstSecond, long seed) {
-    /** For the voice servers' machine with this number, from 0. */
+public record Theft(long atNs, long forNs, List<Integer> hosts, int firstSecond, long seed, long listenerCostNs) {
+    private static final int MOST_COST_US = 10_000;
+
+    private enum Victims {
+        VOICE,
+        LISTENERS
+    }
+
+    public boolean isOfListeners() {
+        return listenerCostNs > 0;
+    }
+
+    /** For the machine with this number, from 0. */
     public StolenTime ofMachine(int machine) {
         int host = hosts.get(machine % hosts.size());
         return new StolenTime(Math.max(1, host), firstSecond, Seeds.mix(seed + machine), host == 0 ? 0 : forNs);
@@ -38,11 +50,17 @@ public record Theft(long atNs, long forNs, List<Integer> hosts, int firstSecond,
             IntStream.rangeClosed(1, StolenTime.HOSTS).forEach(hosts::add);
             Collections.shuffle(hosts, random);
         }
+        long listenerCostNs = 0;
+        if (in.choice("of", Victims.VOICE) == Victims.LISTENERS) {
+            in.require("datagram_cost_us");
+            listenerCostNs = in.whole("datagram_cost_us", 1, 1, MOST_COST_US) * 1000L;
+        }
         return new Theft(
                 atNs,
                 in.has("for_s") ? in.secondsAsNs("for_s") : runNs - atNs,
                 List.copyOf(hosts),
                 random.nextInt(StolenTime.SECONDS),
-                random.nextLong());
+                random.nextLong(),
+                listenerCostNs);
     }
 }

@@ -16,6 +16,9 @@ public sealed interface Request {
     /** How long a standby heeds a {@link Warn}. By then a {@link Cover} has followed, if one is needed. */
     int WARN_MS = 200;
 
+    /** How long a server heeds a {@link Behind}. */
+    int BEHIND_MS = 10_000;
+
     /** The most frames by which a repeat can follow its original. */
     int LONGEST_LAG = 6;
 
@@ -150,6 +153,14 @@ public sealed interface Request {
         }
     }
 
+    /** Tells its server that the device cannot keep up. For {@link #BEHIND_MS}, it is sent every frame in the largest bundles. */
+    record Behind() implements Request {
+        @Override
+        public Writer write(Writer out) {
+            return out.u8(11);
+        }
+    }
+
     /** Answers a {@link Reply.Survey}. */
     record Report(QualityReport quality) implements Request {
         @Override
@@ -180,6 +191,7 @@ public sealed interface Request {
             case 8 -> new Show(in.bytes());
             case 9 -> new Warn(Mark.read(in));
             case 10 -> new WhoSpeaks();
+            case 11 -> new Behind();
             case 20 -> new Report(QualityReport.read(in));
             default -> throw new MalformedException("unknown request of a listener");
         };

@@ -79,6 +79,7 @@ final class Gate {
     private long newestNs; // when a frame last came in time that was the newest of its stream
     private long lossyUntilNs;
     private long copiesUntilNs; // while repeats come, a hole is waited out
+    private long unreadNs; // how long the datagram at hand waited on this device
     private long repairWaitNs; // for the datagram at hand
     private long copiedByAgeNs; // of a frame, when the close copy of the one before it has come
     private long leftNs; // of the last new frame
@@ -142,11 +143,14 @@ final class Gate {
         AudioHead head = compact == null ? AudioHead.read(body) : compact.readHead(body, stampUs);
         Reception heard = from.heard;
         long sentNs = from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs);
-        boolean inTime = nowNs - sentNs < Timing.MAX_AGE_NS;
-        jam.settling.onDelay(nowNs - sentNs, nowNs);
+        unreadNs = env.waitedNs();
+        jam.ownLag.onAudio(unreadNs, nowNs);
+        long delayNs = Math.max(0, nowNs - unreadNs - sentNs);
+        boolean inTime = delayNs < Timing.MAX_AGE_NS;
+        jam.settling.onDelay(delayNs, nowNs);
         // Before a pong, a slow handshake makes any audio look slow, but not ever slower.
-        if (((from.isMeasured() || heard.hasSlowedDown()) && otherByNs == 0) || nowNs - sentNs < Jam.SLOW_NS) {
-            jam.onAudio(from.id, nowNs - sentNs, nowNs);
+        if (((from.isMeasured() || heard.hasSlowedDown()) && otherByNs == 0) || delayNs < Jam.SLOW_NS) {
+            jam.onAudio(from.id, delayNs, nowNs);
         }
         Stream named = streams.of(head.previous().grant());
         Mark seen = heard.seen.last(head.previous().grant());
@@ -191,7 +195,7 @@ final class Gate {
                 Mark awaited = stream.isTrack() ? awaitedInTrack(stream, frame, heard.seen, nowNs) : previous;
                 Mark place = offer(stream, from, head, frame, awaited, fresh++ == 0, otherByNs, nowNs);
                 previous = stream.isTrack() ? Mark.NONE : place;
-                inTime = !place.equals(Mark.NONE);
+                inTime = !place.equals(Mark.NONE) || isLateOnlyHere(frame, nowNs);
                 hasHadNews |= news;
                 continuesNamed |= stream.equals(named);
             }
@@ -211,7 +215,7 @@ final class Gate {
         if (fresh == 0 && inTime && head.nextMs() > 0 && isInOrder(nowNs)) {
             catchUp.onNothingMissing(head.nextMs() * Timing.MS, nowNs);
         }
-        heard.onAudio(head, stampUs, inTime, nowNs < lossyUntilNs, namesMissing, from.rttNs(), nowNs);
+        heard.onAudio(head, stampUs, unreadNs, inTime, nowNs < lossyUntilNs, namesMissing, from.rttNs(), nowNs);
         if (heard.isOverloaded()) {
             jam.onOverload(nowNs);
         }
@@ -394,6 +398,11 @@ final class Gate {
         return Math.max(REORDER_NS, roundTripNs + BEYOND_ROUND_TRIP_NS - queueNs);
     }
 
+    /** Whether the frame reached this device in time, and grew too old before it was read. No server can do better. */
+    private boolean isLateOnlyHere(Frame frame, long nowNs) {
+        return frame.isTooOld(nowNs + HAND_OVER_NS) && !frame.isTooOld(nowNs - unreadNs + HAND_OVER_NS);
+    }
+
     /** Returns the frame's place, or {@link Mark#NONE} if it has come too late. */
     private Mark offer(
             Stream stream,
@@ -407,15 +416,18 @@ final class Gate {
         Mark place = Mark.of(frame);
         boolean news = from.heard.seen.add(place);
         boolean isTooOld = frame.isTooOld(nowNs + HAND_OVER_NS);
-        if (!isTooOld && place.isAfter(stream.newest)) {
+        if (isLateOnlyHere(frame, nowNs)) {
+            catchUp.onPlayed(nowNs);
+        }
+        if ((!isTooOld || isLateOnlyHere(frame, nowNs)) && place.isAfter(stream.newest)) {
             stream.newest = place;
             newestNs = nowNs;
             stream.cutShort = frame.lifeUs() < Frame.FULL_LIFE_US ? place : stream.cutShort;
         }
         if (news) {
-            from.heard.onNewFrame(frame.captureNs(), newestNs, nowNs);
+            from.heard.onNewFrame(frame.captureNs() + unreadNs, newestNs, nowNs);
         }
-        boolean isNearlyTooOld = frame.isTooOld(nowNs + HAND_OVER_NS + NEARLY_NS);
+        boolean isNearlyTooOld = frame.isTooOld(nowNs - unreadNs + HAND_OVER_NS + NEARLY_NS);
         if (isNearlyTooOld && news && !head.busy() && from.clock.bestRttNs() > LOOSE_CLOCK_NS) {
             from.readClockAgain(nowNs);
         }
@@ -439,7 +451,8 @@ final class Gate {
         if (news && isFirst && !head.busy()) {
             leftNs = itsLeftNs;
             copiedByAgeNs = nowNs - frame.captureNs() + head.holdMs() * Timing.MS + CLOSE_COPY_WAIT_NS;
-            repeats.onFrame(itsLeftNs, head.holdMs() * Timing.MS, frame.durationUs(), from.clock.bestRttNs());
+            repeats.onFrame(
+                    itsLeftNs + unreadNs, head.holdMs() * Timing.MS, frame.durationUs(), from.clock.bestRttNs());
         }
         boolean staysBusy = head.busy() && from.heard.wasBusy();
         boolean canBeFilled = (itsLeftNs > from.rttNs() || nowNs < copiesUntilNs)

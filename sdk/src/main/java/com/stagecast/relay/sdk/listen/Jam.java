@@ -20,6 +20,7 @@ final class Jam {
 
     final Settling settling = new Settling();
     final Ration ration = new Ration();
+    final OwnLag ownLag = new OwnLag();
 
     private long slowSession;
     private long slowAloneUntilNs;
@@ -93,8 +94,9 @@ final class Jam {
         return nowNs < untilNs;
     }
 
-    /** The least time between repeats: 0 unless there is a jam, an overloaded server or a {@link Ration}. */
+    /** The least time between repeats: 0 unless there is a jam, an overloaded server, a {@link Ration} or an {@link OwnLag}. */
     long waitNs(long nowNs) {
-        return isOverload(nowNs) ? LONGEST_WAIT_NS : isOn(nowNs) ? waitNs : ration.waitNs(nowNs);
+        long onTheWayNs = isOverload(nowNs) ? LONGEST_WAIT_NS : isOn(nowNs) ? waitNs : ration.waitNs(nowNs);
+        return Math.max(onTheWayNs, ownLag.ns(nowNs));
     }
 }

@@ -360,15 +360,16 @@ final class Line implements Failover.Standby {
         renewedNs = Math.max(renewedNs, askedNs);
         clock.onAnswer(askedNs, pong.serverUs(), nowNs);
         // The lesser of two samples follows a change of network, but not one stall.
-        rttNs = Math.min(nowNs - askedNs, lastRttNs);
-        lastRttNs = nowNs - askedNs;
+        long cameNs = Math.max(askedNs, nowNs - env.waitedNs());
+        rttNs = Math.min(cameNs - askedNs, lastRttNs);
+        lastRttNs = cameNs - askedNs;
         if (unansweredSinceNs != 0 && askedNs >= unansweredSinceNs && clock.isKnown()) {
             unansweredSinceNs = 0;
             // Each session renews at its own point in the interval, so a crowd that joined together does not.
             long earliestNs = askedNs + PING_INTERVAL_NS / 6;
             pingAtNs = earliestNs + Math.floorMod(id - earliestNs, PING_INTERVAL_NS);
         }
-        if (jam.ration.onAnswer(askedNs, nowNs)) {
+        if (jam.ration.onAnswer(askedNs, cameNs)) {
             pingSoon();
         }
     }

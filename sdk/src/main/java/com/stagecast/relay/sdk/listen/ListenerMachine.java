@@ -229,6 +229,9 @@ public final class ListenerMachine implements Machine {
 
     private void onOpened(Line line, long nowNs) {
         line.onAudio(nowNs);
+        if (line == lines.server() && gate.jam.ownLag.tryAsk(nowNs)) {
+            line.send(new Request.Behind());
+        }
         status.tellOfSpeaker();
         playback.askForUse();
         playback.play(nowNs);

@@ -244,12 +244,14 @@ final class Reception {
     /**
      * Notes an audio datagram. One that was overtaken or replayed says nothing of the present.
      *
+     * @param unreadNs how long it waited on this device, which is neither the server's fault nor the link's
      * @param lossy whether silence on this link is more likely a burst of loss than a server's fault
      * @param namesMissing whether it is a beacon behind frames that never came
      */
     void onAudio(
             AudioHead head,
             long datagramStampUs,
+            long unreadNs,
             boolean inTime,
             boolean lossy,
             boolean namesMissing,
@@ -260,7 +262,7 @@ final class Reception {
             lostShare = wasTakenForLost ? Math.min(lostShare, lostShareBefore) : lostShare;
             return;
         }
-        measureQueue(nowNs - datagramStampUs * 1000, nowNs - audioNs);
+        measureQueue(nowNs - datagramStampUs * 1000, unreadNs, nowNs - audioNs);
         stampUs = datagramStampUs;
         audioNs = nowNs;
         playing = head.nextMs() > 0;
@@ -298,10 +300,10 @@ final class Reception {
     }
 
     /** A transit is offset by the two clocks' difference, which cancels out. */
-    private void measureQueue(long transitNs, long elapsedNs) {
+    private void measureQueue(long transitNs, long unreadNs, long elapsedNs) {
         long forgottenNs = elapsedNs / FORGET_DIVISOR;
         quickestNs = quickestNs == Long.MAX_VALUE ? transitNs : Math.min(transitNs, quickestNs + forgottenNs);
-        queueNs = transitNs - quickestNs;
+        queueNs = Math.max(0, transitNs - unreadNs - quickestNs);
         longestQueueNs = Math.max(Math.min(queueNs, FLAW_NS), longestQueueNs - forgottenNs);
     }
 }

@@ -49,6 +49,7 @@ public final class ClientLoop<M extends Machine> implements Env {
     private final Thread thread;
     private volatile boolean stopped;
     private long eventsNs; // in this turn
+    private long watchedNs = nowNs(); // up to when a datagram would have been read at once
 
     /** Every client has one, and none waits for another. */
     private static final class ClientThread extends Thread {
@@ -137,6 +138,12 @@ public final class ClientLoop<M extends Machine> implements Env {
         return System.currentTimeMillis();
     }
 
+    /** The platform stamps no arrivals, so this is the time since the thread was last known to watch its socket. */
+    @Override
+    public long waitedNs() {
+        return nowNs() - watchedNs;
+    }
+
     @Override
     public Random random() {
         return random;
@@ -190,10 +197,11 @@ public final class ClientLoop<M extends Machine> implements Env {
     private void serve() throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(Datagram.MAX_BYTES);
         Reader reader = new Reader(buffer.array());
+        boolean hasBacklog = false;
         while (!stopped) {
-            await(machine.onTick());
+            await(machine.onTick(), hasBacklog);
             eventsNs = 0;
-            SocketAddress from;
+            SocketAddress from = null;
             for (int i = 0; mayRead(i) && (from = channel.receive(buffer)) != null; i++) {
                 machine.onDatagram(
                         transport.senderAt(Address.of((InetSocketAddress) from)),
@@ -201,20 +209,24 @@ public final class ClientLoop<M extends Machine> implements Env {
                 ((Buffer) buffer).clear(); // the overload that Android 8 has
             }
             serveTunnels();
+            hasBacklog = from != null;
+            watchedNs = hasBacklog || transport.hasArrivals() ? watchedNs : nowNs();
             for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
                 task.run();
             }
         }
     }
 
-    private void await(long dueNs) throws IOException {
-        long waitNs = Math.min(dueNs, nowNs() + Timing.SECOND) - nowNs();
+    private void await(long dueNs, boolean hasBacklog) throws IOException {
+        long sinceNs = nowNs();
+        long waitNs = Math.min(dueNs, sinceNs + Timing.SECOND) - sinceNs;
         turn.unlock();
         try {
-            if (transport.hasArrivals()) {
+            if (hasBacklog || transport.hasArrivals()) {
                 selector.selectNow();
             } else {
                 selector.select(Math.max(1, (waitNs + Timing.MS - 1) / Timing.MS));
+                watchedNs = Math.min(nowNs(), sinceNs + Math.max(0, waitNs));
             }
             selector.selectedKeys().clear();
         } finally {

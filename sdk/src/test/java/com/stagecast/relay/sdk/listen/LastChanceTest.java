@@ -18,14 +18,14 @@ class LastChanceTest {
 
     @Test
     void aBeaconBehindFramesThatNeverCameBuysNoTime() {
-        heard.onAudio(BEACON, 1, true, false, true, 140 * MS, NOW_NS);
+        heard.onAudio(BEACON, 1, 0, true, false, true, 140 * MS, NOW_NS);
 
         assertThat(heard.lastChanceNs()).isLessThanOrEqualTo(NOW_NS);
     }
 
     @Test
     void oneThatOwesNothingIsGivenTheTimeThatItPromises() {
-        heard.onAudio(BEACON, 1, true, false, false, 140 * MS, NOW_NS);
+        heard.onAudio(BEACON, 1, 0, true, false, false, 140 * MS, NOW_NS);
 
         assertThat(heard.lastChanceNs()).isGreaterThan(NOW_NS + 135 * MS);
     }

@@ -39,6 +39,6 @@ class StrainTest {
 
     private void hear(long sentMs, long cameMs, int missed) {
         heard.count(1, missed, cameMs * Timing.MS);
-        heard.onAudio(HEAD, sentMs * 1000, true, false, false, 20 * Timing.MS, cameMs * Timing.MS);
+        heard.onAudio(HEAD, sentMs * 1000, 0, true, false, false, 20 * Timing.MS, cameMs * Timing.MS);
     }
 }

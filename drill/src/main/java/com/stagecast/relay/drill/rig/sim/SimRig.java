@@ -13,6 +13,7 @@ import com.stagecast.relay.drill.rig.Share;
 import com.stagecast.relay.drill.rig.Usage;
 import com.stagecast.relay.drill.scenario.Event;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.drill.scenario.Theft;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
@@ -42,6 +43,7 @@ public final class SimRig extends ClusterRig implements Shard {
     /** Uses every core for a large show, unless it has a throttle, a shared link or browsers, which many clients use at once. */
     public static SimRig of(Scenario scenario) {
         boolean throttles = scenario.events().stream().anyMatch(event -> event.action() instanceof Event.Throttle)
+                || scenario.thefts().stream().anyMatch(Theft::isOfListeners)
                 || scenario.listenerLinks().stream()
                         .anyMatch(each -> each.link().shared() != null);
         return scenario.scale().rooms() < ROOMS_FOR_ISLANDS

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A room's audio for native listeners. Its {@link Schedule} times their waves. This writes their datagrams, and answers their requests. */
 public final class Broadcast implements DatagramWave.Author {
+    /** Beside a ping's repeats: the listener's device is {@linkplain Request.Behind behind}. */
+    public static final int LARGEST_BUNDLES = 1 << Byte.SIZE;
 
     /** Frames beyond two bundles. A player has concealed any more by the time that they come, and most such requests are false alarms. */
     private static final int MOST_MADE_UP = 6;
@@ -164,7 +166,8 @@ public final class Broadcast implements DatagramWave.Author {
         while (end < to && thinning.keeps(backlog.get(end))) {
             end++;
         }
-        queue.thinned.add((first - from) * wave.size());
+        queue.thinned.add((first - from) * (wave.size() - wave.standbys));
+        queue.thinnedCover.add((first - from) * wave.standbys);
         writeHead(wave, promiseNs, first, false, nowNs);
         return fanOut.send(fanOut.all(wave), wave.size(), roomKey, backlog, first, end, 0);
     }

@@ -6,8 +6,10 @@ import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.wire.FrameHead;
 import org.jspecify.annotations.Nullable;
 
-/** A wave of native listeners, who share one encrypted body. Its form is the repeats of their pings, and above those their thinning. */
+/** A wave of native listeners, who share one encrypted body. Its form is the repeats of their pings, above those {@link Broadcast#LARGEST_BUNDLES}, and above that their thinning. */
 final class DatagramWave extends MemberWave<Recipient> {
+    private static final int THINNING_SHIFT = Byte.SIZE + 1;
+
     /** Which frames each datagram repeats. */
     final int repeats;
 
@@ -47,8 +49,8 @@ final class DatagramWave extends MemberWave<Recipient> {
         super(schedule, form, behind);
         this.author = author;
         repeats = form & (Request.FAR - 1);
-        thinning = Thinning.of(form >> Byte.SIZE);
-        tempo = thinning == null ? schedule.datagrams : ifSlow;
+        thinning = Thinning.of(form >> THINNING_SHIFT);
+        tempo = form < Broadcast.LARGEST_BUNDLES ? schedule.datagrams : ifSlow;
         readsCompact = (form & Request.COMPACT) != 0;
         isFar = (form & Request.FAR) != 0;
         recipients = standsBy() ? null : new Recipients();
@@ -61,7 +63,7 @@ final class DatagramWave extends MemberWave<Recipient> {
 
     /** A slow link gets no copies. */
     static int form(int repeats, @Nullable Thinning thinning) {
-        return thinning == null ? repeats : thinning.code() << Byte.SIZE;
+        return thinning == null ? repeats : thinning.code() << THINNING_SHIFT;
     }
 
     /** A slow link has no room for a frame that is sent twice, or out of turn. */
@@ -73,6 +75,11 @@ final class DatagramWave extends MemberWave<Recipient> {
     @Override
     protected boolean hasFixedCuts() {
         return thinning != null;
+    }
+
+    @Override
+    boolean isStaggered() {
+        return form < Broadcast.LARGEST_BUNDLES;
     }
 
     @Override

@@ -31,7 +31,7 @@ final class Stagger {
         Wave fullest = null;
         for (int i = 0; i < waves.size(); i++) {
             Wave wave = waves.get(i);
-            if (wave.hasFixedCuts()) {
+            if (!wave.isStaggered()) {
                 continue;
             }
             playing++;

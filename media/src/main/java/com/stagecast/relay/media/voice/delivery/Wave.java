@@ -79,9 +79,14 @@ public abstract class Wave {
         return 0;
     }
 
-    /** Whether its bundles end where {@link #endsBundle} says, and not after a count. Such a wave is not staggered. */
+    /** Whether its bundles end where {@link #endsBundle} says, and not after a count. */
     protected boolean hasFixedCuts() {
         return false;
+    }
+
+    /** Whether it may be sent before its bundle is full, to spread the room's waves. */
+    boolean isStaggered() {
+        return !hasFixedCuts();
     }
 
     protected boolean endsBundle(FrameHead frame, int bundle, long nowNs) {

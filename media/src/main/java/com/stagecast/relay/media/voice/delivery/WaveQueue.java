@@ -17,6 +17,9 @@ public final class WaveQueue {
     /** Deliveries that the network had no room for. */
     final Counter thinned;
 
+    /** The same of a standby's cover, which the listener's own server may have sent. */
+    final Counter thinnedCover;
+
     final Pace pace;
 
     private final Env env;
@@ -27,6 +30,7 @@ public final class WaveQueue {
         this.pace = pace;
         skipped = env.counters().dropped("no_time_to_send");
         thinned = env.counters().dropped("network_full");
+        thinnedCover = env.counters().dropped("cover_thinned");
     }
 
     void enqueue(Wave wave, long nowNs) {

@@ -136,6 +136,10 @@ public final class Downlink {
         return state == State.THINNED ? Math.clamp((int) (sent - HEADERS + lot), 1, Thinning.CYCLE) : Thinning.CYCLE;
     }
 
+    public boolean isThinned() {
+        return state == State.THINNED;
+    }
+
     int lastMs() {
         return lastMs;
     }

@@ -269,6 +269,7 @@ public final class Connection implements Liveness.Listener {
                     playback().onCover(cover, nowNs);
                 }
                 case Request.Warn warn -> playback().broadcast().warn(playback(), warn.after(), nowNs);
+                case Request.Behind _ -> playback().onBehind(nowNs);
                 case Request.Rest _ -> playback().endCover(nowNs);
                 case Request.WhoSpeaks _ -> tell(SeatAtHub::onWhoSpeaks);
                 case Request.Renew _ -> tell(SeatAtHub::onRenew);

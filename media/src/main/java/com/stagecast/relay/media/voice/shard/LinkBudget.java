@@ -117,10 +117,13 @@ final class LinkBudget {
         if (ping.experience() != null) {
             link.onExperience(ping.experience());
         }
-        boolean isNews = link.onReport(ms, ping.askedNs(), areMostLosing && !pace.hasHelp(), nowNs);
+        boolean wasThinned = link.isThinned();
+        boolean isCellQueued = areMostLosing && !pace.hasHelp();
+        boolean isNews = link.onReport(ms, ping.askedNs(), isCellQueued, nowNs);
         if (sharesLoss) {
             link.onFull(nowNs);
         }
+        countThinning(wasThinned, sharesLoss ? "loss" : isCellQueued ? "shared_queue" : "queue");
         isSampled = Links.isSampled(link.lot(), server.counts()[Standing.SEATED.ordinal()]);
         setCounted(true);
         return isNews;
@@ -162,7 +165,9 @@ final class LinkBudget {
         if (isSeated && owed > (links().areMostLosing() ? 0 : links().areHalfLosing() ? A_FEW : terms().mostOwed)) {
             boolean counts = isCounted;
             setCounted(false);
+            boolean wasThinned = link.isThinned();
             link.onFull(nowNs);
+            countThinning(wasThinned, "repairs");
             setCounted(counts);
         }
     }
@@ -195,7 +200,9 @@ final class LinkBudget {
         if (followsSample()) {
             link.follow(links().sampleMs());
         }
+        boolean wasThinned = link.isThinned();
         link.endRound(areMostLosing, isCrowdSlow, nowNs);
+        countThinning(wasThinned, "queue");
         setCounted(counts);
         return wasSlow;
     }
@@ -213,6 +220,12 @@ final class LinkBudget {
     /** Its queue is then most likely that of the joins, to which news and pongs would add. */
     private boolean isInRejoiningCrowd(long nowNs) {
         return link.isNew() && links().mayBeRejoining(nowNs);
+    }
+
+    private void countThinning(boolean wasThinned, String cause) {
+        if (link.isThinned() && !wasThinned) {
+            server.env().counters().get("thinnings_total:" + cause).increment();
+        }
     }
 
     private int price() {

@@ -14,6 +14,8 @@ import com.stagecast.relay.protocol.wire.Timing;
 final class Playback extends Recipient {
     private static final long COVER_NS = Request.COVER_MS * Timing.MS;
 
+    private static final int ROUND_MS = 500;
+
     /** More than jitter, and than a request waits in a busy socket. */
     private static final long STALE_COVER_NS = 150 * Timing.MS;
 
@@ -35,6 +37,7 @@ final class Playback extends Recipient {
     private boolean inDoubt;
     private boolean isThinned;
     private byte repeats;
+    private byte behindRounds; // for which it still gets the largest bundles
     private int helpedAfter; // the hash of the mark in its last request for cover or a repair
 
     Playback(Shared server, RoomAudio audio, Session session) {
@@ -77,9 +80,20 @@ final class Playback extends Recipient {
         behind = ping.wantsSeat() ? NOBODY : server.nameOf(ping.other(), NOBODY);
     }
 
+    void onBehind(long nowNs) {
+        boolean isNews = behindRounds == 0;
+        behindRounds = isSeated ? (byte) (Request.BEHIND_MS / ROUND_MS) : 0;
+        if (isSeated && isNews) {
+            server.env().counters().get("slow_devices_total").increment();
+            place(nowNs);
+            catchUp(Mark.NONE, Mark.LAST, nowNs); // its next datagram comes later than the last has promised
+        }
+    }
+
     /** Call it about twice a second for a seated listener. */
     void endRound(boolean isSilent, long nowNs) {
-        if (budget.endRound(isSilent, nowNs)) {
+        boolean hasCaughtUp = behindRounds > 0 && --behindRounds == 0;
+        if (budget.endRound(isSilent, nowNs) || hasCaughtUp) {
             place(nowNs);
         }
     }
@@ -230,7 +244,8 @@ final class Playback extends Recipient {
     private void place(String waitingFor, long nowNs) {
         budget.setCovered(waitingFor.isEmpty(), nowNs);
         Thinning thinning = waitingFor.isEmpty() ? budget.thinning() : null;
-        boolean moved = broadcast().place(this, Byte.toUnsignedInt(repeats), thinning, waitingFor, nowNs);
+        int wishes = Byte.toUnsignedInt(repeats) | (behindRounds > 0 ? Broadcast.LARGEST_BUNDLES : 0);
+        boolean moved = broadcast().place(this, wishes, thinning, waitingFor, nowNs);
         recount();
         if (moved) {
             audio.wake(nowNs);
