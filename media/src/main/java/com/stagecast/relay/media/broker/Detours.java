@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the registry's leader where a room's people are, if some listener hears some speaker by way of a third region. Both brokers
+ * Tells the registry's leader where a room's people are, if it is a main room, or some listener hears some speaker by way of a third region. Both brokers
  * know that, so only the one in lane A says it.
  */
 final class Detours {
@@ -86,7 +86,7 @@ final class Detours {
     }
 
     private void review(long id) {
-        Room room = bridges.subscribers(id).length == 0 ? null : catalog.room(id);
+        Room room = catalog.room(id);
         // Another broker may have no place for a mix that is made on demand.
         Whereabouts people =
                 room == null || (MixKind.of(room) == MixKind.ON_DEMAND && mixes.isMixed(room)) ? null : peopleOf(room);
@@ -113,12 +113,18 @@ final class Detours {
         if (own == null || other == null || !own.name().equals(self.name())) {
             return null;
         }
-        Predicate<String> hasBroker = region -> region.equals(own.region()) || region.equals(other.region());
+        Predicate<String> isDirect =
+                region -> !room.isMain() && (region.equals(own.region()) || region.equals(other.region()));
         Set<String> listeners = new TreeSet<>();
         for (Link bridge : bridges.subscribers(room.id())) {
             listeners.add(regionOf(bridge.node()));
         }
-        if (listeners.stream().allMatch(hasBroker)) {
+        if (room.isMain()) { // it should be in place before its crowd comes, and both of its lanes count
+            catalog.nodes(Role.BRIDGE).stream()
+                    .filter(bridge -> room.seatsIn(bridge.cell()))
+                    .forEach(bridge -> listeners.add(bridge.region()));
+        }
+        if (listeners.stream().allMatch(isDirect)) {
             return null;
         }
         Set<String> onAir = new TreeSet<>();
@@ -135,9 +141,7 @@ final class Detours {
         }
         Whereabouts people = new Whereabouts(List.copyOf(onAir), List.copyOf(speakers), List.copyOf(listeners));
         List<String> regions = people.regions();
-        return speakers.stream().allMatch(hasBroker)
-                        || regions.contains("")
-                        || regions.size() > Whereabouts.MOST_REGIONS
+        return speakers.stream().allMatch(isDirect) || regions.contains("") || regions.size() > Whereabouts.MOST_REGIONS
                 ? null
                 : people;
     }

@@ -56,7 +56,11 @@ public final class Distances {
                         lengths(people.onAir(), people.listeners(), one, other).getMax()),
                 lengths(people.speakers(), anywhere, one, other).getMax(),
                 (long) lengths(people.speakers(), people.listeners(), one, other)
-                        .getAverage()));
+                        .getAverage(),
+                Math.max(
+                        lengths(people.speakers(), people.listeners(), one, one).getMax(),
+                        lengths(people.speakers(), people.listeners(), other, other)
+                                .getMax())));
     }
 
     private boolean isKnown(String broker, String cell) {

@@ -8,8 +8,9 @@ import java.util.Comparator;
  *
  * @param onAirNs the longest from those who have the floor
  * @param longestNs the longest from any speaker to any cell, where the next listener may join
+ * @param aloneNs the longest if the better lane is lost
  */
-record Paths(long onAirNs, long longestNs, long meanNs) {
+record Paths(long onAirNs, long longestNs, long meanNs, long aloneNs) {
     /** What a latency of 250 ms leaves, after the slowest links of a listener and a speaker that the promises cover. */
     private static final long TIMELY_NS = 125 * Timing.MS;
 
@@ -18,7 +19,8 @@ record Paths(long onAirNs, long longestNs, long meanNs) {
 
     static final Comparator<Paths> BEST_FIRST = Comparator.<Paths>comparingLong(paths -> overNs(paths.onAirNs))
             .thenComparingLong(paths -> overNs(paths.longestNs))
-            .thenComparingLong(Paths::meanNs);
+            .thenComparingLong(Paths::meanNs)
+            .thenComparingLong(Paths::aloneNs);
 
     /** By how much a path is too long. */
     static long overNs(long pathNs) {
@@ -30,6 +32,7 @@ record Paths(long onAirNs, long longestNs, long meanNs) {
         return BEST_FIRST.compare(next, this) < 0
                 && (mends(onAirNs, next.onAirNs)
                         || mends(longestNs, next.longestNs)
+                        || mends(aloneNs, next.aloneNs)
                         || next.meanNs <= meanNs - LEAST_GAIN_NS);
     }
 

@@ -60,8 +60,7 @@ public final class RoomMover {
 
     private record Side(String region, Tier ofSlot) {}
 
-    /** @param alone with only the lane that stays */
-    private record Option(Slot to, Paths paths, Paths alone) {}
+    private record Option(Slot to, Paths paths) {}
 
     public RoomMover(
             Env env, RegistryState state, Distances distances, Warden warden, Attendance speakers, Proposer proposer) {
@@ -161,7 +160,6 @@ public final class RoomMover {
                         .flatMap(slot -> option(kind, slot).stream())
                         .filter(option -> now.areWorthLeaving(option.paths) && suits(kind, option.to))
                         .min(Comparator.comparing(Option::paths, Paths.BEST_FIRST)
-                                .thenComparing(Option::alone, Paths.BEST_FIRST)
                                 .thenComparingInt(option -> placement.rooms(option.to))));
     }
 
@@ -169,11 +167,7 @@ public final class RoomMover {
         String staying = (to.lane() == Lane.A ? kind.b : kind.a).region;
         return !isOpen(to) || regionOf(to).equals(staying)
                 ? Optional.empty()
-                : distances
-                        .paths(kind.people, regionOf(to), staying)
-                        .flatMap(paths -> distances
-                                .paths(kind.people, staying, staying)
-                                .map(alone -> new Option(to, paths, alone)));
+                : distances.paths(kind.people, regionOf(to), staying).map(paths -> new Option(to, paths));
     }
 
     /** A main room does not give up a main slot for a shorter path. */
