@@ -64,8 +64,11 @@ public final class Recorders {
                 heard.put(from.node(), new Heard(env.nowNs(), hearing.listenedNs(), upSinceNs, trouble, keepsFrames));
             }
             case RecorderMessage.HandedIn(Recording recording) -> onHandedIn(from, recording);
-            case RecorderMessage.Unfiled(Recording recording) ->
-                proposer.propose(new Command.ReopenRecording(withinBounds(recording)));
+            case RecorderMessage.Unfiled(Recording recording) -> {
+                if (state.recordings().wasEverRestored()) {
+                    proposer.propose(new Command.ReopenRecording(withinBounds(recording)));
+                }
+            }
             case RecorderMessage.Assembled made ->
                 onAssembled(from, made, new Command.FileRecording(made, clock.nowMs()));
             case RecorderMessage.EndedBefore found ->
@@ -150,13 +153,17 @@ public final class Recorders {
         }
     }
 
+    /** A recorder's own account of a recording counts only after a restore, or a faulty one could fill the catalog with made-up ones. */
     private void onHandedIn(Link from, Recording recording) {
+        Recording listed = state.catalog().recording(recording.id());
         if (state.recordings().isFinished(recording.id())) {
             RecordingInfo info = state.recordings().files().get(recording.id());
             Ending ending =
                     info == null ? null : new Ending(state.catalog().version(), info.stoppedAtMs(), info.file());
             from.send(new RecorderMessage.Finished(recording.id(), ending).write());
-        } else {
+        } else if (listed != null) {
+            proposer.propose(new Command.HandIn(from.node(), listed));
+        } else if (state.recordings().mayBeLost(recording.id())) {
             proposer.propose(new Command.HandIn(from.node(), withinBounds(recording)));
         }
     }
@@ -169,7 +176,8 @@ public final class Recorders {
     }
 
     private static boolean isWithinBounds(Recording recording) {
-        return recording.roomName().getBytes(UTF_8).length <= Names.MAX_BYTES
+        return recording.id() != 0
+                && recording.roomName().getBytes(UTF_8).length <= Names.MAX_BYTES
                 && recording.recorders().size() <= Recording.MAX_RECORDERS
                 && recording.recorders().stream()
                         .allMatch(name -> name.getBytes(UTF_8).length <= Names.MAX_LABEL_LENGTH);

@@ -19,6 +19,10 @@ final class LostVersions {
         return span != null && version < span.getValue();
     }
 
+    boolean isEmpty() {
+        return beforeByAfter.isEmpty();
+    }
+
     void remove(long version) {
         if (contains(version)) {
             long after = beforeByAfter.lowerKey(version);

@@ -83,6 +83,15 @@ public final class RecordingRules {
         return catalog.recording(id) == null && (files.containsKey(id) || isForgotten);
     }
 
+    /** Whether a restore can have lost a recording of this id. */
+    public boolean mayBeLost(long id) {
+        return lost.contains(id);
+    }
+
+    public boolean wasEverRestored() {
+        return !lost.isEmpty();
+    }
+
     /** The best recorder to add to these: on a machine of its own, in a cell of its own if there is one, and otherwise by lot. */
     public static Optional<Node> pick(long lot, List<Node> candidates, List<Node> chosen) {
         return candidates.stream()
