@@ -4,6 +4,8 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Fit;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.fault.Injection;
@@ -49,7 +51,7 @@ public final class RandomUpgrades {
             listener_links = { near = 0.6, far = 0.4 }
 
             [scale]
-            run_s = 250
+            run_s = 270
             cells = 2
             voice_servers_per_cell = 3
             seats_per_server = 100
@@ -82,6 +84,7 @@ public final class RandomUpgrades {
     private final long seed;
     private final Build base;
     private final Build next = new GuestBuild();
+    private final int baseLevel;
     private final Dice dice;
     private final Scenario scenario;
     private final SimCluster cluster;
@@ -110,6 +113,7 @@ public final class RandomUpgrades {
         }
         cluster.layout().nodes().forEach(node -> rollout.requireRuns(node, base));
         rollout.awaitWell();
+        baseLevel = cluster.ok(new Read.GetCluster()).upgrade().level();
         rig = new SimRig(cluster, seed);
     }
 
@@ -144,8 +148,7 @@ public final class RandomUpgrades {
         roll("forward", rollout.steps(), next);
         roll("back", anyOrder, base);
         roll("forward again", rollout.steps(), next);
-        doing = "raising the level";
-        settle();
+        raiseLevel();
         for (int i = 0; i < FAULTS_AFTER_THE_RAISE; i++) {
             suffer("after the raise");
         }
@@ -178,14 +181,40 @@ public final class RandomUpgrades {
 
     private void roll(String way, List<List<Node>> steps, Build build) {
         for (List<Node> nodes : steps) {
-            doing = "rolling %s, at %s"
-                    .formatted(way, nodes.stream().map(Node::name).toList());
+            doing = "rolling %s, at %s".formatted(way, names(nodes));
             rollout.restart(nodes, build, dice.chance(0.5), (long) (dice.anySize(0.1, 1.5) * Timing.SECOND));
             settle();
             if (dice.chance(FAULTS_A_STEP) && faults < MOST_FAULTS_WHILE_ROLLING) {
                 suffer(doing);
             }
         }
+    }
+
+    /** First in one cell. Afterwards a base build that lacks the level must stand aside, and do no harm. */
+    private void raiseLevel() {
+        doing = "raising the level";
+        int level = Levels.OWN.highest();
+        for (String scope : List.of("cell-1", "")) {
+            cluster.ok(new Write.RaiseLevel(scope, level));
+            settle();
+        }
+        if (cluster.ok(new Read.GetCluster()).upgrade().level() != level) {
+            violations.add("level " + level + " is not in force");
+        }
+        List<Node> nodes = rollout.steps().get(dice.whole(0, rollout.steps().size() - 1));
+        doing = "going back too late, at " + names(nodes);
+        rollout.restart(nodes, base, false, Timing.SECOND);
+        runFor(3);
+        Fit expected = baseLevel < level ? Fit.TOO_OLD : Fit.FITS;
+        cluster.ok(new Read.GetCluster()).nodes().stream()
+                .filter(node -> names(nodes).contains(node.name()) && node.fit() != expected)
+                .forEach(node -> violations.add("%s: %s is %s".formatted(doing, node.name(), node.fit())));
+        rollout.restart(nodes, next, false, Timing.SECOND);
+        settle();
+    }
+
+    private static List<String> names(List<Node> nodes) {
+        return nodes.stream().map(Node::name).toList();
     }
 
     private void suffer(String when) {
@@ -204,6 +233,11 @@ public final class RandomUpgrades {
     private void settle() {
         rollout.awaitWell();
         cluster.ok(new Write.GrantFloor(RECORDED, Sources.name(++turns % 2)));
+        for (Node node : cluster.layout().nodes()) {
+            if (cluster.node(node.name()).counter("dropped_total:malformed") > 0) {
+                throw new IllegalStateException(node.name() + " could not read a message");
+            }
+        }
         for (Ear ear : ears) {
             Ear.Tally tally = ear.tally();
             if (tally.gapMs() * Timing.MS > Budgets.GAP_NS || tally.repeats() > 0) {

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.rig.sim;
 
+import com.stagecast.relay.core.level.TooOldException;
 import com.stagecast.relay.core.log.Fellows;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
@@ -19,7 +20,11 @@ final class GuestLog implements ReplicatedLog, Fellows {
         log = opener.apply(new Log.State() {
             @Override
             public byte[] apply(byte[] command) {
-                return state.apply(command);
+                try {
+                    return state.apply(command);
+                } catch (TooOldException e) {
+                    throw new Log.TooOld(e.level());
+                }
             }
 
             @Override
@@ -35,7 +40,11 @@ final class GuestLog implements ReplicatedLog, Fellows {
 
             @Override
             public void restore(byte[] snapshot) {
-                Snapshots.restore(state, snapshot);
+                try {
+                    Snapshots.restore(state, snapshot);
+                } catch (TooOldException e) {
+                    throw new Log.TooOld(e.level());
+                }
             }
         });
     }
@@ -57,6 +66,16 @@ final class GuestLog implements ReplicatedLog, Fellows {
     @Override
     public @Nullable String leader() {
         return log.leader().orElse(null);
+    }
+
+    @Override
+    public void standAside(boolean isAside) {
+        log.standAside(isAside);
+    }
+
+    @Override
+    public int unreadableLevel() {
+        return log.unreadableLevel();
     }
 
     @Override

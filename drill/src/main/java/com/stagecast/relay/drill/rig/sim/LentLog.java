@@ -64,6 +64,16 @@ final class LentLog implements Log {
     }
 
     @Override
+    public void standAside(boolean isAside) {
+        log.standAside(isAside);
+    }
+
+    @Override
+    public int unreadableLevel() {
+        return log.unreadableLevel();
+    }
+
+    @Override
     public long historyStart() {
         return log.historyStart();
     }

@@ -111,6 +111,10 @@ final class SimGroup {
                 });
     }
 
+    List<byte[]> committed() {
+        return List.copyOf(committed);
+    }
+
     byte[] entry(int index) {
         return committed.get(index);
     }

@@ -7,6 +7,7 @@ import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedLog.Outcome;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.drill.fault.Fleet.DiskAction;
+import com.stagecast.relay.drill.rig.sim.seam.Log;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.World;
@@ -33,7 +34,7 @@ final class SimMember {
     private int stored;
     private boolean votes;
     private @Nullable Life life;
-    private boolean hasFlooded;
+    private boolean namesHistory;
 
     /** A snapshot, and how many entries went into it. */
     private record Disk(int index, byte[] snapshot) {}
@@ -84,8 +85,8 @@ final class SimMember {
         votes = true;
     }
 
-    void onFlood() {
-        hasFlooded = true;
+    void nameHistory() {
+        namesHistory = true;
     }
 
     /** @param aheadNs how far the thread is ahead of the world, which must not learn of a command before its time */
@@ -190,12 +191,12 @@ final class SimMember {
         }
 
         /**
-         * A real member names its history in each ping, which undoes what a flood has made up in its name. Nothing restores a
-         * simulated group, so only a member that has flooded has anything to say.
+         * A real member names its history in each ping, which undoes what a flood or a bad build has made up in its name. Nothing restores a
+         * simulated group, so no other member has anything to say.
          */
         @Override
         public long historyStart() {
-            return hasFlooded ? 0 : NO_HISTORY;
+            return namesHistory ? 0 : NO_HISTORY;
         }
 
         @Override
@@ -226,8 +227,8 @@ final class SimMember {
             abandon();
         }
 
-        private void stopAt(TooOldException e) {
-            unreadableLevel = e.level();
+        private void stopAt(int level) {
+            unreadableLevel = level;
             leave();
         }
 
@@ -272,7 +273,9 @@ final class SimMember {
                     applyNext();
                 }
             } catch (TooOldException e) {
-                stopAt(e);
+                stopAt(e.level());
+            } catch (Log.TooOld e) {
+                stopAt(e.level);
             }
             leader = isAway() ? null : newLeader;
         }
@@ -319,7 +322,9 @@ final class SimMember {
                 try {
                     Snapshots.restore(state, from.snapshot);
                 } catch (TooOldException e) {
-                    stopAt(e);
+                    stopAt(e.level());
+                } catch (Log.TooOld e) {
+                    stopAt(e.level);
                 }
                 applied = from.index;
             }

@@ -118,6 +118,7 @@ public final class SimNode {
         build = next;
         if (member != null) {
             member.group().compareStates();
+            member.nameHistory();
         }
     }
 
@@ -162,6 +163,11 @@ public final class SimNode {
     /** For entries that no call would make, such as an earlier release's. */
     public ReplicatedLog log() {
         return Objects.requireNonNull(life).harness().logOf(role());
+    }
+
+    /** The whole log of its replica group. */
+    public List<byte[]> committed() {
+        return Objects.requireNonNull(member).group().committed();
     }
 
     /** A counter of its role, over all of its lives. */
@@ -319,7 +325,7 @@ public final class SimNode {
         }
         conditions = imposed;
         if (imposed.flooding() && member != null) {
-            member.onFlood();
+            member.nameHistory();
         }
         if (life != null) {
             life.harness.impose(imposed);

@@ -20,6 +20,17 @@ public interface Log {
         void restore(byte[] snapshot);
     }
 
+    /** Thrown by a state that has reached a level which its build lacks. */
+    final class TooOld extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public final int level;
+
+        public TooOld(int level) {
+            this.level = level;
+        }
+    }
+
     /** Calls back one of the three. */
     void submit(byte[] command, Consumer<byte[]> applied, Runnable refused, Runnable unknown);
 
@@ -28,6 +39,10 @@ public interface Log {
     Optional<String> leader();
 
     long historyStart();
+
+    void standAside(boolean isAside);
+
+    int unreadableLevel();
 
     void answerWith(Supplier<byte[]> report);
 
