@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.sim.Stall;
 import com.stagecast.relay.sim.World;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
@@ -29,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,12 @@ final class SimEdge {
     /** Further back than this is a leap forward. */
     private static final int NEAR_SEQUENCES = 64;
 
+    /** What a new connection costs, in datagrams: TLS and HTTP on their thread, and the seat, the answer and ICE on the hub. */
+    private static final int DATAGRAMS_TO_ACCEPT = 150;
+
+    private static final int DATAGRAMS_TO_SEAT = 70;
+
+    private final long datagramCostNs;
     private final World world;
     private final SimProcess hub;
     private final SimProcess udp;
@@ -54,6 +62,7 @@ final class SimEdge {
         this.world = world;
         this.http = http;
         hub = node.process();
+        datagramCostNs = node.datagramCostNs();
         udp = world.spawn(WebRtcPort.of(node.node().address()));
         loop = new SimLoop(http);
         List<Env> onShards = hub.branches().stream().<Env>map(Sender::new).toList();
@@ -75,7 +84,10 @@ final class SimEdge {
             @Override
             public void onDatagram(Address from, Reader datagram) {
                 byte[] bytes = datagram.raw(datagram.remaining());
-                hub.post(() -> Objects.requireNonNull(webRtc).onDatagram(from, new Reader(bytes)));
+                hub.post(() -> {
+                    hub.spend(datagramCostNs);
+                    Objects.requireNonNull(webRtc).onDatagram(from, new Reader(bytes));
+                });
             }
 
             @Override
@@ -108,11 +120,17 @@ final class SimEdge {
         client.closeFuture().addListener(_ -> clients.remove(client));
         loop.execute(() -> {
             if (own.isOpen()) {
+                http.spend(DATAGRAMS_TO_ACCEPT * datagramCostNs);
+                hub.post(() -> hub.spend(DATAGRAMS_TO_SEAT * datagramCostNs));
                 ChannelHandler handler = edge.routes().openWebSocket(path, from.toSocketAddress());
                 own.pipeline().addLast(new WebSocket13FrameEncoder(false), handler);
                 onOpen.run();
             }
         });
+    }
+
+    void setStalls(Stream<Stall> stalls) {
+        http.setStalls(stalls);
     }
 
     void setPaused(boolean paused) {
@@ -152,6 +170,7 @@ final class SimEdge {
         @Override
         public void send(Address to, byte[] datagram, int length) {
             byte[] copy = Arrays.copyOf(datagram, length);
+            thread.spend(datagramCostNs);
             world.after(thread.aheadNs(), () -> {
                 requireOrder(to, new Reader(copy));
                 udp.send(to, copy, length);

@@ -241,6 +241,17 @@ public final class SimNode {
     void attach(SimEdge opened) {
         edge = opened;
         process().run(opened.beside(Objects.requireNonNull(life).harness().machine(role(), machine(Machine.class))));
+        stallEdge();
+    }
+
+    long datagramCostNs() {
+        return servers.datagramCostNs();
+    }
+
+    private void stallEdge() {
+        if (edge != null) {
+            edge.setStalls(stallsOfThread.apply(process().branches().size() + 1));
+        }
     }
 
     @Nullable
@@ -346,6 +357,7 @@ public final class SimNode {
             for (int i = 0; i < branches.size(); i++) {
                 branches.get(i).setStalls(ofThread.apply(i + 1));
             }
+            stallEdge();
         }
     }
 
