@@ -10,13 +10,15 @@ const MARGIN_MS = 30;
 /** Slower than a jitter buffer can stretch its audio. */
 const HOLD_BACK_MS_PER_LOOK = 2;
 
+const LONGEST_PACKET_MS = 120;
+
 /** Longer than any packet. */
 const SILENT_MS = 200;
 
 /** The old server plays on for longer than this after it has lost the seat. */
 const LONGEST_MS = 4000;
 
-/** Whether the old link is in the middle of something that its successor could go on with. */
+/** Whether the old link has just played something that its successor could go on with, or repeat. */
 export function canChangeOver(former: Link, successor: Link): boolean {
   return successor.receiver !== undefined && position(former) !== undefined;
 }
@@ -32,24 +34,26 @@ export function changeOver(former: Link, successor: Link, attach: () => void): v
   const unheard = Object.assign(new Audio(), { autoplay: true, muted: true });
   unheard.srcObject = successor.stream ?? null;
   const untilMs = performance.now() + LONGEST_MS;
-  let behindMs = 0;
-  const timer = setInterval(() => {
-    const [old, next] = [position(former), position(successor)];
-    const lagMs = old === undefined || next === undefined ? Number.NaN : ((old - next) | 0) / TICKS_PER_MS;
-    // Statuses from either side of a hand-off go by different speakers' clocks.
-    const isKnown = Math.abs(lagMs) < MAX_AGE_MS;
-    behindMs = isKnown ? lagMs : 0;
-    if (old === undefined || behindMs >= MARGIN_MS || performance.now() >= untilMs) former.close();
-    else if (isKnown) receiver.jitterBufferTarget = (receiver.jitterBufferTarget ?? 0) + HOLD_BACK_MS_PER_LOOK;
-  }, LOOK_MS);
+  let old = position(former);
+  const look = () => {
+    if (!former.isClosed) old = position(former) ?? old;
+    const behindMs = lagMs(old, position(successor));
+    if (former.isClosed) {
+      // What the new link plays may be a repeat, until its place is known or the old link's last frame is too old.
+      if (behindMs !== undefined || !old || performance.now() >= old.playedMs + MAX_AGE_MS) finish(behindMs ?? 0);
+    } else if ((behindMs ?? 0) >= MARGIN_MS || isSilent(old) || performance.now() >= untilMs) {
+      former.close();
+    } else if (behindMs !== undefined) {
+      receiver.jitterBufferTarget = (receiver.jitterBufferTarget ?? 0) + HOLD_BACK_MS_PER_LOOK;
+    }
+  };
+  const timer = setInterval(look, LOOK_MS);
   const handOver = () => {
     if (!successor.isClosed) attach();
     unheard.srcObject = null;
   };
-  former.onClose(() => {
+  const finish = (behindMs: number) => {
     clearInterval(timer);
-    // This silences the track for those who tap the stream. An element that is given it meanwhile plays it all the same.
-    receiver.track.enabled = false;
     if (behindMs > MARGIN_MS) setTimeout(handOver, behindMs - MARGIN_MS);
     else handOver();
     setTimeout(() => {
@@ -57,16 +61,39 @@ export function changeOver(former: Link, successor: Link, attach: () => void): v
       receiver.track.enabled = true;
       receiver.jitterBufferTarget = null;
     }, behindMs);
+  };
+  former.onClose(() => {
+    // This silences the track for those who tap the stream. An element that is given it meanwhile plays it all the same.
+    receiver.track.enabled = false;
+    look();
   });
   void former.silent.then(() => former.close());
   successor.onClose(() => former.close());
 }
 
-/** What a link is playing now, on the speaker's clock. Undefined in a silence. */
-function position(link: Link): number | undefined {
+/** How far a link has played, on the speaker's clock, and when it began its last packet. */
+interface Position {
+  ticks: number;
+  playedMs: number;
+}
+
+/** Undefined once that packet is too old to come again. */
+function position(link: Link): Position | undefined {
   const [played] = link.receiver?.getSynchronizationSources() ?? [];
   const offset = link.rtpOffset;
   if (!played || offset === undefined) return undefined;
-  const sinceMs = performance.timeOrigin + performance.now() - played.timestamp;
-  return sinceMs < SILENT_MS ? played.rtpTimestamp - offset + sinceMs * TICKS_PER_MS : undefined;
+  const playedMs = played.timestamp - performance.timeOrigin;
+  const sinceMs = performance.now() - playedMs;
+  const ticks = played.rtpTimestamp - offset + Math.min(sinceMs, LONGEST_PACKET_MS) * TICKS_PER_MS;
+  return sinceMs < MAX_AGE_MS ? { ticks, playedMs } : undefined;
+}
+
+function isSilent(position: Position | undefined): boolean {
+  return !position || performance.now() - position.playedMs >= SILENT_MS;
+}
+
+/** Undefined too for statuses from either side of a hand-off, which go by different speakers' clocks. */
+function lagMs(old: Position | undefined, next: Position | undefined): number | undefined {
+  const ms = old && next ? ((old.ticks - next.ticks) | 0) / TICKS_PER_MS : Infinity;
+  return Math.abs(ms) < MAX_AGE_MS ? ms : undefined;
 }

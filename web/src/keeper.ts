@@ -156,7 +156,8 @@ export abstract class Keeper {
       if (!covered) this.#setState(this.#current ? "reconnecting" : "connecting", trouble);
       if (next === "retry now" || elsewhere || trouble === TOKEN_OVERDUE || trouble === OVERTAKEN) continue;
       const waitMs = trouble.retryMs + Math.random() * Math.min(FIRST_RETRY_MS * 2 ** failures, LONGEST_RETRY_MS);
-      if (covered && !refusal) await Promise.race([sleep(Math.random() * this.policy.spreadMs), link.silent]);
+      const spreadMs = link.status?.paced ? 0 : this.policy.spreadMs;
+      if (covered && !refusal) await Promise.race([sleep(Math.random() * spreadMs), link.silent]);
       else if (trouble.isUnanswered && this.#current?.plays) await Promise.race([sleep(waitMs), this.#current.silent]);
       else await sleep(waitMs);
     }

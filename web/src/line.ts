@@ -38,12 +38,14 @@ export interface Status {
   sentMs?: number;
   /** For a WebRTC listener: how many packets this server has sent it. */
   packets?: number;
-  /** With that: the last one's RTP timestamp, less its time on the speaker's clock, which is the same at every server. */
+  /** For one too: the RTP timestamp, less its time on the speaker's clock, which is the same at every server. */
   rtpOffset?: number;
   /** Whether another server would carry on unasked if this one died. */
   standby: boolean;
   /** Whether to connect again, because the server is being drained or reaches no broker, or to get a standby. */
   move: boolean;
+  /** With that: whether to do so at once, since the server asks only a few at a time. */
+  paced?: boolean;
   /** Whether this speaker's audio reaches the room. */
   onAir: boolean;
   /** Whether this speaker has the floor, but waits while another connection of the same participant is heard. */

@@ -6,7 +6,7 @@ import { type Events, Keeper, type Options } from "./keeper.js";
 import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
-import { watchOrderedPulse } from "./pulse.js";
+import { watchRtpPulse } from "./pulse.js";
 import { QualityMeter } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 import { maySpeak, readResumption, writeResumption } from "./resumption.js";
@@ -165,7 +165,8 @@ export class Listener extends Keeper {
       link.onClose(voices.attach(splitter, receiver));
       this.#takeVoices.add(link);
     }
-    watchOrderedPulse(link, () => (receiver.getSynchronizationSources()[0]?.rtpTimestamp ?? 0) + voices.packets);
+    const audio = () => (receiver.getSynchronizationSources()[0]?.rtpTimestamp ?? 0) + voices.packets;
+    watchRtpPulse(link, audio, () => arrivals(peer));
     watchUdp(link, () => arrivals(peer));
     const takeReading = readings(peer);
     link.takeReading = async () => {
@@ -240,7 +241,7 @@ export class Listener extends Keeper {
       const timer = setTimeout(() => former.close(), MAX_AGE_MS);
       former.onClose(() => clearTimeout(timer));
       successor.onClose(() => former.close());
-    } else if (former.plays && this.audio.srcObject === former.stream && canChangeOver(former, successor)) {
+    } else if (this.audio.srcObject === former.stream && canChangeOver(former, successor)) {
       this.#leaving = former;
       changeOver(former, successor, () => successor === this.link && this.#play(successor));
     } else {
@@ -293,7 +294,7 @@ export class Listener extends Keeper {
       this.#voices = undefined;
       this.#hearsVoices = false;
     }
-    if (!this.#leaving?.plays) this.#play(link);
+    if (!this.#leaving || this.#leaving.isClosed) this.#play(link);
   }
 
   #play(link: Link | undefined): void {

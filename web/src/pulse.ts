@@ -1,13 +1,17 @@
 import type { Line } from "./line.js";
 import type { Link } from "./link.js";
 import { RelayError } from "./relay-error.js";
+import type { Arrivals } from "./udp-watch.js";
 
 const TICK_MS = 50;
 
 /** Audio or a beacon is due every 200 ms. Ticks are counted, so a page that was itself held up blames nobody. */
 const QUIET_TICKS = 5;
 
-/** Longer than between two RTP packets. */
+/** A server sends a beacon after this long without audio. */
+const BEACON_MS = 160;
+
+/** Longer than between two bundles. */
 const TICKS_TO_ORDER = 4;
 
 /** An order for beacons lasts twice as long. */
@@ -36,7 +40,35 @@ export function watchPulse(link: Link, pulse: () => number | undefined, lines: (
   void link.silent.then(() => clearInterval(timer));
 }
 
-/** RTP has no beacons, and a monitor gets none unasked. So while `audio` does not change, they are ordered on the link's socket. */
+/**
+ * On WebRTC a beacon is a packet of padding, from whichever of the link's two servers plays. So a server that stalls in a
+ * pause is not taken for a lost path. Only the statistics show such a packet, and they are read when one is due.
+ */
+export function watchRtpPulse(link: Link, audio: () => number, arrivals: () => Promise<Arrivals>): void {
+  let last = 0;
+  let packets = 0;
+  let beacons = 0;
+  let heardMs = performance.now();
+  const onArrivals = ({ count, quietMs }: Arrivals) => {
+    const cameMs = performance.now() - quietMs;
+    if (count !== packets && cameMs > heardMs) {
+      heardMs = cameMs;
+      beacons++;
+    }
+    packets = count;
+  };
+  const pulse = () => {
+    const beat = audio();
+    if (beat !== last) heardMs = performance.now();
+    last = beat;
+    // A peer that has been closed meanwhile may refuse to give its counters.
+    if (performance.now() - heardMs >= BEACON_MS) arrivals().then(onArrivals, () => {});
+    return beat + beacons;
+  };
+  watchPulse(link, pulse, () => [link.line]);
+}
+
+/** A monitor gets no beacons unasked. So while `audio` does not change, they are ordered on the link's socket. */
 export function watchOrderedPulse(link: Link, audio: () => number | undefined): void {
   let last: number | undefined;
   let quietTicks = 0;

@@ -2,11 +2,12 @@ import type { Clock } from "./gate.js";
 
 /**
  * Runs in a worker, between SRTP and the browser's jitter buffer. It takes out the packets that carry a stage's voices,
- * which begin as no Opus packet can, and says so when the room's own stream begins.
+ * which begin as no Opus packet can, and says so when the room's own stream begins. A packet of padding is neither.
  */
 const SPLITTER = `onrtctransform = ({ transformer: { readable, writable, options: { port } } }) => {
   let hadVoices = true;
   const transform = (frame, out) => {
+    if (frame.data.byteLength === 0) return out.enqueue(frame);
     const [first, second] = new Uint8Array(frame.data);
     const hasVoices = first === 0xff && second === 0;
     if (hasVoices) port.postMessage({ packet: frame.data, cameMs: performance.timeOrigin + performance.now() });

@@ -53,7 +53,7 @@ export async function play(link: Link, base: URL, token: string, makePeer: () =>
     const made = await makePeer();
     peer = made.peer;
     const offer = await offerOf(peer);
-    return `${token}\n${offer}${made.tracks ? `a=stagecast-tracks:${made.tracks}\r\n` : ""}`;
+    return `${token}\n${offer}a=stagecast-beacons:padding\r\n${made.tracks ? `a=stagecast-tracks:${made.tracks}\r\n` : ""}`;
   });
   const answer = await answered;
   link.standbyOffered = answer.split("a=candidate:").length > 2;

@@ -94,6 +94,11 @@ public final class Description {
                 .reduce(Frame.MAX_DURATION_US, Math::min);
     }
 
+    /** Whether the peer wants to be sent padding while there is no audio, as a sign of life. */
+    public boolean takesBeacons() {
+        return audio.value("stagecast-beacons").filter("padding"::equals).isPresent();
+    }
+
     /** How the peer wants to hear a stage. */
     public Takes takes() {
         return takes;

@@ -161,6 +161,11 @@ public final class Resources {
                     }
 
                     @Override
+                    public void beforeStatus() {
+                        resource.session.beforeStatus();
+                    }
+
+                    @Override
                     public void renew(Renewed done) {
                         resource.session.renew(done);
                     }

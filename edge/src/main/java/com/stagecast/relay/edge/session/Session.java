@@ -1,11 +1,24 @@
 package com.stagecast.relay.edge.session;
 
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** One client's stay on an edge, as a listener or a speaker. Use it on the voice server's thread. */
 public interface Session {
     Status status();
+
+    /** Its client is about to be told the status. */
+    default void beforeStatus() {}
+
+    /** Whether the client should connect again. */
+    enum Move {
+        NO,
+        /** This server drains or reaches no broker. The client picks a moment, so that not all come at once. */
+        SOON,
+        /** It needs a standby, and its turn has come. */
+        NOW
+    }
 
     /** Has a new receipt signed. A server that is too busy does not call back, nor does one that has lost the client. */
     void renew(Renewed done);
@@ -40,15 +53,13 @@ public interface Session {
      *
      * @param ageNs how old the room's last frame was when it left this server
      * @param hasStandby whether another server would carry on if this one died
-     * @param mustMove whether the client should connect again, since this server drains or reaches no broker, or for
-     *     a standby
      * @param onAir whether the brokers take this session's audio
      * @param yielding whether its participant has the floor, and is heard from another source
      * @param late whether its audio comes so late that listeners may not hear it
      * @param ready whether its audio arrives in time and this server reaches a broker, so that it could go on air
      * @param boundTo the only grant under which it may be heard, or 0 if that is any, or is not yet known
      * @param packets how many RTP packets this server has sent a WebRTC listener
-     * @param rtpOffset the last one's timestamp, less its time on the speaker's clock
+     * @param rtpOffset the stream's timestamp, less its time on the speaker's clock
      */
     record Status(
             long room,
@@ -56,16 +67,26 @@ public interface Session {
             boolean speaks,
             long ageNs,
             boolean hasStandby,
-            boolean mustMove,
+            Move move,
             boolean onAir,
             boolean yielding,
             boolean late,
             boolean ready,
             long boundTo,
             int packets,
-            int rtpOffset) {
+            OptionalInt rtpOffset) {
+        public boolean mustMove() {
+            return move != Move.NO;
+        }
+
         public static Status ofListener(
-                long room, String participant, long ageNs, boolean standby, boolean move, int packets, int rtpOffset) {
+                long room,
+                String participant,
+                long ageNs,
+                boolean standby,
+                Move move,
+                int packets,
+                OptionalInt rtpOffset) {
             return new Status(
                     room, participant, false, ageNs, standby, move, false, false, false, false, 0, packets, rtpOffset);
         }
@@ -79,7 +100,20 @@ public interface Session {
                 boolean late,
                 boolean ready,
                 long boundTo) {
-            return new Status(room, participant, true, 0, false, move, onAir, yielding, late, ready, boundTo, 0, 0);
+            return new Status(
+                    room,
+                    participant,
+                    true,
+                    0,
+                    false,
+                    move ? Move.SOON : Move.NO,
+                    onAir,
+                    yielding,
+                    late,
+                    ready,
+                    boundTo,
+                    0,
+                    OptionalInt.empty());
         }
     }
 }

@@ -57,7 +57,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     /** While its audio arrives, a speaker is told so this often, and so soon notices a path that has died. */
     private static final long BEACON_EVERY_NS = 160 * Timing.MS;
 
-    /** From a WebRTC client that gets no audio, and so has no other sign that its path is alive. */
+    /** From a monitor that gets no audio, and so has no other sign that its path is alive. */
     private static final String SEND_BEACONS = ORDER + "beacons";
 
     /** From a WebRTC client, in place of a DELETE, which would take another connection. */
@@ -297,6 +297,7 @@ final class BrowserSocket extends SocketHandler implements Client {
         if (session == null || last == null || gone) {
             return;
         }
+        session.beforeStatus();
         if (session.status().mustMove()) { // A capped room's next cell wants a receipt that was signed in the move.
             renewAtNs = Math.min(renewAtNs, askedToRenewNs + RENEW_AGAIN_NS);
         }

@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -172,7 +173,13 @@ final class SocketListener implements SeatEvents, Session {
     public Status status() {
         SocketListeners.Crowd crowd = place == null ? null : place.crowd();
         return Status.ofListener(
-                crowd == null ? 0 : crowd.room, participant, crowd == null ? 0 : crowd.ageNs(), false, mustMove, 0, 0);
+                crowd == null ? 0 : crowd.room,
+                participant,
+                crowd == null ? 0 : crowd.ageNs(),
+                false,
+                mustMove ? Move.SOON : Move.NO,
+                0,
+                OptionalInt.empty());
     }
 
     @Override

@@ -48,6 +48,9 @@ final class Statuses {
             json.writeNumberField("ageMs", status.ageNs() / 1e6);
             json.writeBooleanField("standby", status.hasStandby());
             json.writeBooleanField("move", mustMove);
+            if (status.move() == Session.Move.NOW) {
+                json.writeBooleanField("paced", true);
+            }
             json.writeNumberField("grant", floor.pending() ? 0 : floor.grant());
             json.writeBooleanField("yielding", status.yielding());
             json.writeBooleanField("onAir", status.onAir());
@@ -72,7 +75,9 @@ final class Statuses {
             }
             if (status.packets() > 0) {
                 json.writeNumberField("packets", status.packets());
-                json.writeNumberField("rtpOffset", status.rtpOffset());
+            }
+            if (status.rtpOffset().isPresent()) {
+                json.writeNumberField("rtpOffset", status.rtpOffset().getAsInt());
             }
             if (status.speaks()) {
                 json.writeBooleanField("ready", status.ready());

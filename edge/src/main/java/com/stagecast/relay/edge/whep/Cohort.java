@@ -16,6 +16,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -80,16 +81,14 @@ final class Cohort extends Wave implements Tempo {
      * What both servers know of a cohort from its start.
      *
      * @param id also gives the phase of its packets
-     * @param longestUs that its players take in one packet
      */
-    record Terms(long id, long room, long longestUs, Takes takes) {
+    record Terms(long id, long room, Wishes wishes) {
         static Terms read(Reader in) {
-            return new Terms(
-                    in.u64(), in.varint(), Math.min(in.varint(), Frame.MAX_DURATION_US), in.choice(Takes.values()));
+            return new Terms(in.u64(), in.varint(), Wishes.read(in));
         }
 
         Writer write(Writer out) {
-            return out.u64(id).varint(room).varint(longestUs).choice(takes);
+            return wishes.write(out.u64(id).varint(room));
         }
     }
 
@@ -103,10 +102,11 @@ final class Cohort extends Wave implements Tempo {
         this.numbering = numbering;
         timeline = Timeline.startingAt(env.nowNs());
         marked = timeline;
-        clockName = terms.takes() == Takes.ONE_STREAM ? 0 : env.random().nextInt();
+        clockName =
+                terms.wishes().takes() == Takes.ONE_STREAM ? 0 : env.random().nextInt();
         id = terms.id();
         room = terms.room();
-        packer = new Packer(Math.floorMod(id, Packer.PHASES), terms.longestUs());
+        packer = new Packer(Math.floorMod(id, Packer.PHASES), terms.wishes().longestUs());
     }
 
     void aroundEachSend(Runnable before, Runnable after) {
@@ -132,6 +132,10 @@ final class Cohort extends Wave implements Tempo {
             List<Frame> frames = streamInTime(env.nowNs());
             if (!frames.isEmpty() && timeline.isBefore(frames.getLast())) {
                 follow(timeline.then(frames.getLast()));
+            }
+            if (terms.wishes().beacons()) { // A wave that has been found empty waits for a frame.
+                stop();
+                start(Long.MAX_VALUE);
             }
         }
     }
@@ -188,6 +192,11 @@ final class Cohort extends Wave implements Tempo {
         return sent;
     }
 
+    /** See {@link Timeline#offset}. Empty before the first frame. */
+    OptionalInt offset() {
+        return timeline.grant() == 0 ? OptionalInt.empty() : OptionalInt.of(timeline.offset());
+    }
+
     long ageNs() {
         return schedule.ageNs();
     }
@@ -215,13 +224,12 @@ final class Cohort extends Wave implements Tempo {
 
     @Override
     public long mostFrames(long frameNs, int frameBytes) {
-        return terms.longestUs() * 1000 / frameNs;
+        return terms.wishes().longestUs() * 1000 / frameNs;
     }
 
-    /** RTP has no beacons. */
     @Override
     protected long patienceNs() {
-        return Long.MAX_VALUE / 2;
+        return terms.wishes().beacons() ? Schedule.LULL_BEACON_NS : Long.MAX_VALUE / 2;
     }
 
     @Override
@@ -239,7 +247,7 @@ final class Cohort extends Wave implements Tempo {
         beforeSend.run();
         List<Frame> frames = schedule.backlog.frames(from, to);
         List<Packet> packets = new ArrayList<>();
-        if (terms.takes() != Takes.ONE_STREAM) {
+        if (terms.wishes().takes() != Takes.ONE_STREAM) {
             packVoices(frames, packets, nowNs);
             frames.removeIf(frame -> TrackPackets.isOfVoice(frame) || TrackPackets.looksLikeOne(frame.payload()));
         }
@@ -258,6 +266,8 @@ final class Cohort extends Wave implements Tempo {
         }
         if (!packets.isEmpty()) {
             dispatch(packets);
+        } else if (from == to && terms.wishes().beacons()) {
+            pad(onSent);
         }
         return to;
     }
@@ -348,6 +358,10 @@ final class Cohort extends Wave implements Tempo {
      */
     LongSupplier showLeap(Runnable done) {
         hasLeapt = true;
+        return pad(done);
+    }
+
+    private LongSupplier pad(Runnable done) {
         long index = numbering.take(1);
         // Before any frame to come.
         int timestamp = timeline.timestampAt(Math.max(timeline.captureNs(), env.nowNs() - Timing.MAX_AGE_NS));
@@ -367,7 +381,7 @@ final class Cohort extends Wave implements Tempo {
      */
     void showLeapIfSilent() {
         hasLeapt |= numbering.passed() > numbering.used();
-        if (hasLeapt && !awaitsTransmitter && sent.index() == sentAtLastLook) {
+        if (hasLeapt && !terms.wishes().beacons() && !awaitsTransmitter && sent.index() == sentAtLastLook) {
             showLeap(onSent);
         }
         sentAtLastLook = sent.index();

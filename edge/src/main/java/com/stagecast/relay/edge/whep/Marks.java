@@ -16,7 +16,7 @@ final class Marks {
     /** A mark goes out this soon after its packet, so that a standby which takes over seldom repeats one. */
     private static final long SPACING_NS = 5 * Timing.MS;
 
-    private static final int MAX_MARK_BYTES = 8 + 9 + 1 + Timeline.MAX_BYTES;
+    private static final int MAX_MARK_BYTES = 8 + 9 + 9 + 1 + Timeline.MAX_BYTES;
 
     private final Mesh mesh;
     private final Map<String, Set<OwnedCohort>> movedByStandby = new LinkedHashMap<>();
@@ -54,7 +54,7 @@ final class Marks {
                 link.send(message);
                 message = Message.MARKS.about(nowNs / 1000);
             }
-            cohort.writeMark(message.u64(cohort.stream.id));
+            cohort.writeMark(message.u64(cohort.stream.id).varint(cohort.reportedUs()));
         }
         link.send(message);
     }

@@ -6,7 +6,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 
 /** What the owner of some players and their standby tell each other. Each starts with the id of a player or a cohort. */
 enum Message implements Tagged {
-    /** Owner: a player will check with you. Its cohort, room, longest packet, ICE credentials and session's name follow, and the addresses at which to seek one that is playing already. */
+    /** Owner: a player will check with you. Its cohort, room, wishes, ICE credentials and session's name follow, and the addresses at which to seek one that is playing already. */
     EXPECT(0),
     /** Standby: the player has reached me. My claim on the cohort follows, and the player's address once that is proved. */
     SEEN(1),
@@ -16,9 +16,9 @@ enum Message implements Tagged {
     ENDED(3),
     /** Either: I have the message, of the kind that follows, about this player. */
     RECEIVED(4),
-    /** Owner: the ids and marks of the cohorts that have moved follow; in place of an id it has my clock, in microseconds. */
+    /** Owner: each cohort that has moved follows, with its id, the clock in your last report and its mark; in place of an id it has my clock, in microseconds. */
     MARKS(5),
-    /** Standby: my claim, the indexes that I lend, whether I play, and my own mark. The owner answers with its mark. */
+    /** Standby: my claim, my clock in microseconds, the indexes that I lend, whether I play, and my own mark. The owner answers with its mark. */
     REPORT(6),
     /** Standby: the player has stopped answering me, and I have forgotten it. */
     DROPPED(7),

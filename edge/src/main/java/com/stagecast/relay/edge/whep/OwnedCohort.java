@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class OwnedCohort {
     /** A standby that plays has missed several reports by then. */
     private static final long STANDBY_LOST_NS = 5 * Standby.LOOK_INTERVAL_NS;
+
+    /** A standby that is back within this time has only stalled. A browser bears as long a stall of its own server. */
+    private static final long LONGEST_STALL_NS = 1500 * Timing.MS;
 
     final Cohort stream;
     final Playback.Placed placed;
@@ -48,6 +52,8 @@ final class OwnedCohort {
     private @Nullable Link link;
     private int linkSessions;
     private int reports;
+    private long reportedUs;
+    private long lacksStandbySinceNs = Long.MAX_VALUE;
     private boolean standbyForgot;
     private boolean outOfShares;
 
@@ -106,14 +112,21 @@ final class OwnedCohort {
         return standby != null && !outOfShares && voice.peers().isLive(standby.name());
     }
 
-    /** Not while its standby lacks only a feed, as all the others do: joining again would change nothing. */
-    boolean needsAnotherStandby() {
-        boolean isAsGoodAsAny = placed.standby() != null && placed.standby().isPreferred() && !outOfShares;
-        return standby != null && !hasLiveStandby() && !isAsGoodAsAny;
+    /** Whether its players would get a better standby by connecting again, and have waited in vain for their own. */
+    boolean wantsAnotherStandby() {
+        weighStandby();
+        return env.nowNs() - LONGEST_STALL_NS >= lacksStandbySinceNs;
     }
 
-    boolean couldHaveBetterStandby() {
-        return voice.standbys().hasBetterThan(placed.standby());
+    private void weighStandby() {
+        boolean lacks = needsAnotherStandby() || voice.standbys().hasBetterThan(placed.standby());
+        lacksStandbySinceNs = lacks ? Math.min(lacksStandbySinceNs, env.nowNs()) : Long.MAX_VALUE;
+    }
+
+    /** Not while its standby lacks only a feed, as all the others do: joining again would change nothing. */
+    private boolean needsAnotherStandby() {
+        boolean isAsGoodAsAny = placed.standby() != null && placed.standby().isPreferred() && !outOfShares;
+        return standby != null && !hasLiveStandby() && !isAsGoodAsAny;
     }
 
     /** A newcomer is better off in a cohort that has all of its shares left. */
@@ -127,6 +140,7 @@ final class OwnedCohort {
 
     /** Has the standby find the players whose keys it lacks. */
     void tend() {
+        weighStandby();
         if (!hasLiveStandby()) {
             return;
         }
@@ -167,6 +181,7 @@ final class OwnedCohort {
         if (!isClaim(in.u64())) {
             return;
         }
+        reportedUs = in.varint();
         long lent = in.varint();
         boolean standbyPlays = in.bool();
         Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
@@ -229,6 +244,11 @@ final class OwnedCohort {
         if (takenUnder != null) {
             former.send(Message.TAKEN.about(stream.id).u64(takenUnder));
         }
+    }
+
+    /** The standby's clock in its last report, or 0. */
+    long reportedUs() {
+        return reportedUs;
     }
 
     Writer writeMark(Writer out) {

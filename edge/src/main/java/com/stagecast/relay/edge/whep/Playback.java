@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.whep;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
@@ -16,7 +17,6 @@ import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.media.voice.local.SeatEvents;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
-import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -38,6 +38,9 @@ public final class Playback {
 
     private static final long TEND_INTERVAL_NS = 500 * Timing.MS;
 
+    /** For each thread that sends. A new connection costs about 2.5 ms, so moves take a quarter of the cell's time at most. */
+    private static final int MOVES_A_SECOND = 100;
+
     final Env env;
     final WebRtcPort port;
     final Timers timers;
@@ -48,6 +51,7 @@ public final class Playback {
     private final VoiceServer voice;
     private final Marks marks;
     private final Standby standby;
+    private final Allowance moves;
 
     private final List<Transmitter> transmitters;
     private final Long2ObjectMap<Player> players = new Long2ObjectOpenHashMap<>();
@@ -57,8 +61,8 @@ public final class Playback {
     private int cohortsMade;
     private int lastTransmitter;
 
-    /** A room's players who have the same standby, or none, and take a stage alike and packets as long can be in one cohort. */
-    record Placed(long room, @Nullable Reservation standby, long longestUs, Takes takes) {}
+    /** A room's players who have the same standby, or none, and the same wishes can be in one cohort. */
+    record Placed(long room, @Nullable Reservation standby, Wishes wishes) {}
 
     public Playback(
             NodeContext context,
@@ -76,6 +80,7 @@ public final class Playback {
         outbox = new Outbox(env, voice.mesh(), timers);
 
         this.transmitters = transmitters;
+        moves = new Allowance(Timing.SECOND / MOVES_A_SECOND / transmitters.size(), Timing.SECOND);
         marks = new Marks(voice.mesh());
         standby = new Standby(this, self.name(), voice);
         voice.mesh().on(Topic.WEBRTC, this::onMessage);
@@ -104,6 +109,13 @@ public final class Playback {
             }
         }
         voice.setPartners(partners);
+    }
+
+    /** Whether a player may now be asked to connect again for a standby. The audio of now comes before the cover for a loss. */
+    boolean tryAskToMove() {
+        boolean asks = voice.standbys().haveTime() && moves.trySpend(env.nowNs());
+        env.counters().get("whep_asked_to_move_total").add(asks ? 1 : 0);
+        return asks;
     }
 
     Transmitter nextTransmitter() {
@@ -138,10 +150,10 @@ public final class Playback {
     void adopt(StandbyCohort taken) {
         taken.onAdopted();
         Cohort stream = taken.stream;
-        Placed placed = new Placed(stream.room, null, stream.terms.longestUs(), stream.terms.takes());
+        Placed placed = new Placed(stream.room, null, stream.terms.wishes());
         OwnedCohort cohort = own(
                 placed,
-                voice.local().subscribe(stream.room, placed.takes()),
+                voice.local().subscribe(stream.room, placed.wishes().takes()),
                 stream,
                 voice.mesh().catalog().node(taken.owner));
         for (Ward ward : List.copyOf(taken.wards)) {
@@ -189,7 +201,7 @@ public final class Playback {
     }
 
     private OwnedCohort cohortFor(long room, Description offer) {
-        Placed placed = new Placed(room, voice.standbys().reserve(room), offer.longestPacketUs(), offer.takes());
+        Placed placed = new Placed(room, voice.standbys().reserve(room), Wishes.of(offer));
         List<OwnedCohort> alike = byPlace.computeIfAbsent(placed, _ -> new ArrayList<>());
         for (OwnedCohort cohort : alike) {
             if (cohort.hasPlace()) {
@@ -199,13 +211,14 @@ public final class Playback {
         // Cohorts get their phases in turn, so that each frame has its share of the packets.
         cohortsMade = (cohortsMade + 1) % Packer.PHASES;
         long id = env.random().nextLong(Long.MAX_VALUE / Packer.PHASES) * Packer.PHASES + cohortsMade;
-        LocalListeners.Subscription audio = voice.local().subscribe(room, placed.takes());
+        LocalListeners.Subscription audio =
+                voice.local().subscribe(room, placed.wishes().takes());
         Cohort stream = new Cohort(
                 env,
                 voice,
                 audio.schedule(),
                 nextTransmitter(),
-                new Cohort.Terms(id, room, placed.longestUs(), placed.takes()),
+                new Cohort.Terms(id, room, placed.wishes()),
                 Numbering.ofOwner());
         OwnedCohort cohort = own(
                 placed,

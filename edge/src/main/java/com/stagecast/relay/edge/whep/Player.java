@@ -47,7 +47,10 @@ final class Player implements Session, Connection.Events {
     private @Nullable Long standbyClaim;
     private boolean standbyHasKeys;
     private boolean hasChecked;
-    private boolean mustMove;
+    private boolean mustLeave;
+    private boolean wasGivenUp; // by its standby
+    private boolean wasAskedToMove;
+    private OptionalInt firstOffset = OptionalInt.empty();
     private boolean ended;
 
     /** What the voice server gave this listener. The pass resumes the seat on the standby. */
@@ -84,6 +87,7 @@ final class Player implements Session, Connection.Events {
     }
 
     void start(Description offer, Node self) {
+        firstOffset = cohort.stream.offset();
         Node standby = cohort.standby;
         List<Node> servers = standby == null ? List.of(self) : List.of(self, standby);
         client.onOpened(this, playback.port.answer(offer, connection, servers, OptionalInt.of(Track.SSRC)));
@@ -139,18 +143,18 @@ final class Player implements Session, Connection.Events {
             onLost();
         } else {
             doubtStandby();
-            mustMove = true;
+            wasGivenUp = true;
         }
     }
 
     void onMove() {
-        mustMove = true;
+        mustLeave = true;
     }
 
     void onDroppedByStandby() {
         standbyHasKeys = false;
         standbyClaim = null;
-        mustMove = true;
+        wasGivenUp = true;
     }
 
     void onStandbyHasKeys() {
@@ -180,6 +184,9 @@ final class Player implements Session, Connection.Events {
         cohort.stream.add(track);
         shareKeys();
         admission.seat().takeUp();
+        if (!cohort.stream.offset().equals(firstOffset)) {
+            client.onChanged(); // A browser that moves here needs it to place the first packet.
+        }
     }
 
     @Override
@@ -197,8 +204,7 @@ final class Player implements Session, Connection.Events {
     @Override
     public Status status() {
         boolean hasStandby = standbyHasKeys && cohort.hasLiveStandby();
-        // A connection cannot be given another standby, even if its own was dead before it had the keys.
-        boolean move = mustMove || cohort.needsAnotherStandby() || cohort.couldHaveBetterStandby();
+        Move move = mustLeave ? Move.SOON : wasAskedToMove ? Move.NOW : Move.NO;
         return Status.ofListener(
                 admission.room(),
                 admission.participant(),
@@ -206,7 +212,13 @@ final class Player implements Session, Connection.Events {
                 hasStandby,
                 move,
                 track == null ? 0 : track.packets(),
-                cohort.stream.sent().place().offset());
+                cohort.stream.offset());
+    }
+
+    /** A connection cannot be given another standby, even if its own was dead before it had the keys. */
+    @Override
+    public void beforeStatus() {
+        wasAskedToMove = (wasGivenUp || cohort.wantsAnotherStandby()) && (wasAskedToMove || playback.tryAskToMove());
     }
 
     @Override

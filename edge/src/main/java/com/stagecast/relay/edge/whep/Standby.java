@@ -17,7 +17,7 @@ import java.util.List;
 
 /** Holds the keys of other servers' players, and sends to them, unasked, when their owner misses the cell's roll call or must leave before this server. */
 final class Standby implements Absences.Watcher {
-    /** Until then an owner that is back gets its players back. */
+    /** For so long an owner must have been unable to take its players back. */
     static final long TAKE_FOR_GOOD_NS = 2 * Timing.SECOND;
 
     /** A notice of absence does not wait for this. */
@@ -156,9 +156,10 @@ final class Standby implements Absences.Watcher {
         while (in.remaining() > 0) {
             long id = in.u64();
             StandbyCohort cohort = cohorts.get(id);
+            long reportedUs = in.varint();
             Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
             if (cohort != null) {
-                cohort.onMark(mark, sentNs);
+                cohort.onMark(mark, sentNs, reportedUs * 1000);
             } else {
                 playback.onStaleMark(from, id, mark);
             }

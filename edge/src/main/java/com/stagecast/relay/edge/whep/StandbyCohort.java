@@ -51,10 +51,8 @@ final class StandbyCohort {
     private Part part = Part.WAITS;
     private LongSupplier shutOutNs = () -> Long.MAX_VALUE;
     private boolean ownerIsAway;
-    private boolean hasTriedHandingBack;
     private long ownersAgeNs = Timing.MAX_AGE_NS;
     private long unneededNs;
-    private long stoppedNs;
     private boolean adopted;
     private long trustUntilNs = Long.MIN_VALUE;
     private long lent;
@@ -82,7 +80,7 @@ final class StandbyCohort {
         this.owner = owner.node();
         link = owner;
         claim = env.random().nextLong();
-        audio = voice.local().subscribe(terms.room(), terms.takes());
+        audio = voice.local().subscribe(terms.room(), terms.wishes().takes());
         stream = new Cohort(env, voice, audio.schedule(), transmitter, terms, Numbering.ofStandby());
         stream.reachOtherServerBy(message -> link().send(message));
     }
@@ -103,8 +101,8 @@ final class StandbyCohort {
         return part != Part.WAITS;
     }
 
-    /** The mark left the owner at the given time, or later. */
-    void onMark(Cohort.Mark mark, long sentNs) {
+    /** The mark left the owner at the given time, or later. The last report that the owner had read left here at {@code reportedNs}. */
+    void onMark(Cohort.Mark mark, long sentNs, long reportedNs) {
         long nowNs = env.nowNs();
         boolean isFresh = sentNs > nowNs - FRESH_NS;
         ownersAgeNs = nowNs - mark.timeline().captureNs();
@@ -135,7 +133,9 @@ final class StandbyCohort {
                 }
             }
             case PLAYS -> {
-                if (!hasFeed() || (!ownerIsAway && !hasTriedHandingBack)) {
+                // Each try that fails is a gap, so the owner must just have shown that it would answer in time.
+                boolean isPrompt = reportedNs >= coveringSinceNs && nowNs - reportedNs < HAND_BACK_NS;
+                if (!hasFeed() || (!ownerIsAway && isPrompt)) {
                     handBack(nowNs);
                 }
             }
@@ -161,7 +161,9 @@ final class StandbyCohort {
                 report(); // An owner that only drains plays on meanwhile, and its answer starts the takeover.
             }
         } else if (part == Part.HANDS_BACK) {
-            if (nowNs - stoppedNs >= HAND_BACK_NS && hasFeed()) {
+            if (nowNs - coveringSinceNs >= HAND_BACK_NS && hasFeed()) {
+                env.counters().get("whep_hand_backs_failed_total").increment();
+                coveringSinceNs = nowNs;
                 outrunOwner();
                 shutOwnerOut(false);
             } else {
@@ -194,7 +196,6 @@ final class StandbyCohort {
     private void takeOver(boolean hasFreshMark, long nowNs) {
         env.counters().get("whep_takeovers_total").increment();
         coveringSinceNs = nowNs;
-        hasTriedHandingBack = false;
         shutOwnerOut(hasFreshMark);
         wards.forEach(Ward::updatePatience);
     }
@@ -230,8 +231,7 @@ final class StandbyCohort {
 
     private void handBack(long nowNs) {
         part = Part.HANDS_BACK;
-        hasTriedHandingBack = true; // An owner that cannot hear this server would cost a gap at each try.
-        stoppedNs = nowNs;
+        coveringSinceNs = nowNs;
         stream.finish();
         report();
     }
@@ -273,7 +273,11 @@ final class StandbyCohort {
         reportAtNs = env.nowNs() + Standby.LOOK_INTERVAL_NS / 2;
         long used = part == Part.ASKS ? 0 : stream.numbering.used();
         reportedUsed = part == Part.WAITS ? 0 : used;
-        Writer message = Message.REPORT.about(stream.id).u64(claim).varint(lent);
+        Writer message = Message.REPORT
+                .about(stream.id)
+                .u64(claim)
+                .varint(env.nowNs() / 1000)
+                .varint(lent);
         link().send(stream.writeMark(message.bool(part == Part.ASKS || part == Part.PLAYS), used));
     }
 }

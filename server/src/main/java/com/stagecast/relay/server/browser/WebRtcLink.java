@@ -9,6 +9,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,6 @@ final class WebRtcLink implements Machine, SocketLine.Events {
     private static final long SILENT_NS = 2500 * Timing.MS;
     private static final long UNFED_NS = 1500 * Timing.MS;
     private static final long CONNECT_NS = 3 * Timing.SECOND;
-    private static final long ORDER_BEACONS_AFTER_NS = 200 * Timing.MS;
     private static final long ASK_AFTER_NS = 250 * Timing.MS;
     private static final long ANSWER_MARGIN_NS = 150 * Timing.MS;
     private static final long HURRY_EVERY_NS = 1100 * Timing.MS;
@@ -45,8 +45,7 @@ final class WebRtcLink implements Machine, SocketLine.Events {
     private long endedNs;
     private long connectByNs = NEVER;
     private long datagramNs;
-    private long audioNs;
-    private long orderAtNs;
+    private OptionalInt rtpOffset = OptionalInt.empty();
     private long hurriedNs = Long.MIN_VALUE / 2;
     private long askedNs = NEVER;
     private long judgedNs;
@@ -98,6 +97,11 @@ final class WebRtcLink implements Machine, SocketLine.Events {
         return player != null && player.candidates().size() > 1;
     }
 
+    /** That of the last status which had one. */
+    OptionalInt rtpOffset() {
+        return rtpOffset;
+    }
+
     void close(boolean goodbye) {
         if (state != State.CLOSED) {
             state = State.CLOSED;
@@ -128,7 +132,8 @@ final class WebRtcLink implements Machine, SocketLine.Events {
             return openAtNs;
         } else if (line == null) {
             String greeting =
-                    credential + "\n" + WhepPlayer.offer(setting.stack().identity(), id) + WhepPlayer.TAKES_RED;
+                    credential + "\n" + WhepPlayer.offer(setting.stack().identity(), id) + WhepPlayer.TAKES_RED
+                            + WhepPlayer.TAKES_BEACONS;
             line = new SocketLine(env, setting, url, "/v1/play", greeting, this);
         }
         comeUpIfReady();
@@ -154,6 +159,9 @@ final class WebRtcLink implements Machine, SocketLine.Events {
             case "receipt" -> events.onReceipt(message.path("receipt").asText());
             case "status" -> {
                 status = message;
+                rtpOffset = message.has("rtpOffset")
+                        ? OptionalInt.of(message.path("rtpOffset").asInt())
+                        : rtpOffset;
                 if (plays()) {
                     events.onStatus(this, message);
                     watchFeed(message);
@@ -179,8 +187,6 @@ final class WebRtcLink implements Machine, SocketLine.Events {
 
     private void onFrame(byte[] payload, int timestamp) {
         comeUpIfReady();
-        audioNs = env.nowNs();
-        orderAtNs = audioNs + ORDER_BEACONS_AFTER_NS;
         events.onFrame(this, payload, timestamp, port.heldNs().getAsLong());
     }
 
@@ -188,7 +194,6 @@ final class WebRtcLink implements Machine, SocketLine.Events {
         if (state == State.DIALLING && status != null && player != null && player.isSecured()) {
             state = State.PLAYING;
             connectByNs = NEVER;
-            orderAtNs = env.nowNs() + ORDER_BEACONS_AFTER_NS;
             judgedNs = env.nowNs();
             events.onUp(this, status);
         }
@@ -219,22 +224,18 @@ final class WebRtcLink implements Machine, SocketLine.Events {
         return NEVER;
     }
 
-    /** While no audio comes it orders beacons, and if none comes either it asks the server for a sign of life. */
+    /** If neither audio nor a beacon comes, it asks the server for a sign of life. */
     private long watchPulse(SocketLine watched) {
         long nowNs = env.nowNs();
-        if (nowNs >= orderAtNs) {
-            orderAtNs = nowNs + Timing.SECOND;
-            watched.say("!beacons");
-        }
-        long beatNs = Math.max(audioNs, watched.heardNs);
-        if (beatNs <= judgedNs || (lineHasEnded && audioNs > endedNs + ASK_AFTER_NS)) {
-            return orderAtNs; // Each silence is judged once, and none after the standby has taken over.
+        long beatNs = player == null ? 0 : player.packetNs();
+        if (beatNs <= judgedNs || (lineHasEnded && beatNs > endedNs + ASK_AFTER_NS)) {
+            return NEVER; // Each silence is judged once, and none after the standby has taken over.
         }
         long askAtNs = Math.max(beatNs + ASK_AFTER_NS, hurriedNs + HURRY_EVERY_NS);
         if (askedNs == NEVER || askedNs < beatNs) {
             askedNs = NEVER;
             if (nowNs < askAtNs) {
-                return Math.min(orderAtNs, askAtNs);
+                return askAtNs;
             }
             askedNs = nowNs;
             hurriedNs = nowNs;
@@ -243,13 +244,13 @@ final class WebRtcLink implements Machine, SocketLine.Events {
         long slackNs = status == null ? 0 : status.path("slackMs").asLong() * Timing.MS;
         long answerByNs = askedNs + 2 * setting.delayNs() + slackNs + ANSWER_MARGIN_NS;
         if (nowNs < answerByNs) {
-            return Math.min(orderAtNs, answerByNs);
+            return answerByNs;
         }
         judgedNs = beatNs;
         if (watched.statusNs < beatNs + ASK_AFTER_NS) {
             lose(Cause.SERVER_LOST, 0, null);
         }
-        return orderAtNs;
+        return NEVER;
     }
 
     private void lose(Cause cause, long retryNs, @Nullable URI elsewhere) {

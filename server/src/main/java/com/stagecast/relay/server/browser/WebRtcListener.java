@@ -113,7 +113,7 @@ public final class WebRtcListener extends WebListener implements WebRtcLink.Even
             standbyDueNs = NEVER;
         }
         if (waitedInVain || status.path("move").asBoolean()) {
-            onCovered(link);
+            moveWithin(status.path("paced").asBoolean() ? 1 : SPREAD_NS);
         }
     }
 
@@ -127,7 +127,7 @@ public final class WebRtcListener extends WebListener implements WebRtcLink.Even
 
     @Override
     public void onFrame(WebRtcLink link, byte[] payload, int timestamp, long heldNs) {
-        Changeover.Arrival frame = new Changeover.Arrival(payload, timestamp, env.nowNs() - heldNs);
+        Changeover.Arrival frame = new Changeover.Arrival(payload, timestamp, link::rtpOffset, env.nowNs() - heldNs);
         if (link == (former == null ? current : former)) {
             play(frame);
         } else if (link == current) {
@@ -147,9 +147,15 @@ public final class WebRtcListener extends WebListener implements WebRtcLink.Even
 
     @Override
     public void onCovered(WebRtcLink link) {
-        if (link == current && !wantsSuccessor) {
+        if (link == current) {
+            moveWithin(SPREAD_NS);
+        }
+    }
+
+    private void moveWithin(long spreadNs) {
+        if (!wantsSuccessor) {
             wantsSuccessor = true;
-            dialWithin(SPREAD_NS);
+            dialWithin(spreadNs);
             wake();
         }
     }

@@ -38,6 +38,9 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
     /** Added to an offer, it asks for redundant audio, as Chromium's does. */
     public static final String TAKES_RED = "a=rtpmap:63 red/48000/2\na=fmtp:63 111/111\n";
 
+    /** Added to an offer, it asks for padding in silences, as the browser client's does. */
+    public static final String TAKES_BEACONS = "a=stagecast-beacons:padding\n";
+
     private static final int RED_TYPE = 63;
     private static final Pattern CANDIDATE = Pattern.compile("a=candidate:\\S+ 1 udp \\d+ (\\S+) (\\d+)");
     private static final String PASSWORD = "thepasswordofatestplayer";
@@ -59,6 +62,7 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
     private @Nullable Reports reports;
     private long checkAtNs;
     private long highest = -1;
+    private long packetNs;
     private boolean answered;
 
     /** Gets each authentic packet that is more than padding. {@code accepted} is false for one that a browser's replay window shuts out. */
@@ -125,6 +129,11 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
 
     public List<Address> candidates() {
         return candidates;
+    }
+
+    /** When it last took an RTP packet, be it only padding, or 0. */
+    public long packetNs() {
+        return packetNs;
     }
 
     public boolean isSecured() {
@@ -218,6 +227,7 @@ public final class WhepPlayer implements Machine, DtlsSession.Events {
                     taken.clear(slot(passed));
                 }
                 taken.set(slot(index));
+                packetNs = env.nowNs();
                 reception.onPacket(header, index, env.nowNs());
             }
             byte[] audio = header.withoutPadding(payload);

@@ -3,6 +3,7 @@ package com.stagecast.relay.server.browser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.server.browser.Changeover.Arrival;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +31,16 @@ class ChangeoverTest {
         assertThat(changeover.finish()).isEmpty();
     }
 
+    @Test
+    void aSuccessorThatIsBehindRepeatsNothingThoughTheFormerStoppedBeforeItsFirstFrame() {
+        IntStream.of(6, 7).forEach(number -> changeover.onHeard(frame(number, 0)));
+
+        assertThat(changeover.finish()).isEmpty();
+        assertThat(IntStream.rangeClosed(5, 9).filter(number -> changeover.onHeard(frame(number, NEXT_CLOCK))))
+                .containsExactly(8, 9);
+    }
+
     private static Arrival frame(int number, int clock) {
-        return new Arrival(new byte[] {(byte) number}, clock + 960 * number, 0);
+        return new Arrival(new byte[0], clock + 960 * number, () -> OptionalInt.of(clock), 0);
     }
 }
