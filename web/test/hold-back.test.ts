@@ -74,6 +74,37 @@ for (const dialsAfterMs of [100, 1700, 2800]) {
   }
 }
 
+test("nothing is repeated if the old connection stops before a slower server's first packet", async (t) => {
+  Object.assign(globalThis, { WebSocket: Socket, ...AUDIO });
+  Socket.opened = [];
+  simulateTime(t);
+  offerWebRtc(t);
+  const [old, next] = [new Receiver(OLD_DELAY_MS, true), new Receiver(OLD_DELAY_MS + 300, true)];
+  Peer.receivers = [old, next];
+  const onStream = t.mock.fn();
+  const listener = new Listener({ url: ["http://one", "http://two"], token: "t", onStream });
+  t.after(() => listener.close());
+  const status = { standby: true, speakerState: "connected", rtpOffset: 0 };
+  await pass(t, STEP_MS);
+  Socket.opened[0]?.accept("one", status);
+  await pass(t, STEP_MS);
+
+  const stoppedAtMs = old.positionMs;
+  const last = old.getSynchronizationSources();
+  old.getSynchronizationSources = () => last;
+  const unplayed = t.mock.method(next, "getSynchronizationSources", () => []);
+  Socket.opened[0]?.accept("one", { ...status, move: true, paced: true });
+  for (let passedMs = 0; onStream.mock.callCount() < 2; passedMs += STEP_MS) {
+    assert.ok(passedMs < 1000, "the listener moves");
+    if (passedMs === 250) unplayed.mock.restore();
+    await pass(t, STEP_MS);
+    Socket.opened[1]?.accept("two", status);
+  }
+
+  const skippedMs = next.positionMs + START_MS - stoppedAtMs;
+  assert.ok(skippedMs >= 0, `the move skipped ${skippedMs} ms`);
+});
+
 test("nothing is skipped in a browser that cannot hold its jitter buffer back", async (t) => {
   const skippedMs = await skipMs(t, 100, 100, false);
 

@@ -1,12 +1,12 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Link } from "../src/link.js";
-import { watchOrderedPulse, watchPulse } from "../src/pulse.js";
-import { knownIssue } from "./support/known-issue.js";
+import { watchPulse, watchRtpPulse } from "../src/pulse.js";
 import { pass, simulateTime } from "./support/simulated-time.js";
 import { Socket } from "./support/socket.js";
 
 const STEP_MS = 10;
+const BEACON_MS = 160;
 
 /** Whether a WebRTC link with a standby still plays, if its socket closes and its audio stops this much later, for so long. */
 async function outlastsSilence(t: TestContext, audioAfterCloseMs: number, silentMs = 1000): Promise<boolean> {
@@ -49,18 +49,29 @@ test("a listener whose server also had the speaker waits for the speaker's other
   assert.equal(await outlastsSilence(t, 0, 350), true);
 });
 
-test("a stall of TCP in a silence is not taken for a lost network", async (t) => {
+/** Whether a link in a silence still plays after its socket has stalled, if padding comes for so long. */
+async function outlastsStall(t: TestContext, paddingMs: number): Promise<boolean> {
   Object.assign(globalThis, { WebSocket: Socket });
   Socket.opened = [];
   simulateTime(t);
   const link = new Link("webrtc");
   void link.openLine(new URL("http://one/v1/follow"), "session");
-  const socket = Socket.opened[0]?.accept("one", { standby: true });
-  watchOrderedPulse(link, () => undefined);
-  await pass(t, 100);
+  Socket.opened[0]?.accept("one", { standby: true });
+  const startMs = performance.now();
+  const arrivals = async () => {
+    const count = Math.floor(Math.min(performance.now() - startMs, paddingMs) / BEACON_MS);
+    return { count, quietMs: count ? performance.now() - startMs - count * BEACON_MS : Infinity };
+  };
+  watchRtpPulse(link, () => 0, arrivals);
 
-  await pass(t, 600);
-  socket?.accept("one", { standby: true });
+  await pass(t, 2000);
+  return link.plays;
+}
 
-  await knownIssue("gave the link up", () => assert.ok(link.plays, "it gave the link up"));
+test("a stall of TCP in a silence is not taken for a lost network", async (t) => {
+  assert.equal(await outlastsStall(t, Infinity), true);
+});
+
+test("but it is if the padding stops too", async (t) => {
+  assert.equal(await outlastsStall(t, 1300), false);
 });

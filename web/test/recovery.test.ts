@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { after, before, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Transport } from "../src/index.js";
-import { type Cluster, eventually } from "./support/cluster.js";
+import { type Cluster, eventually, sleep } from "./support/cluster.js";
 import { nextAnswer } from "./support/offers.js";
 import { Studio } from "./support/studio.js";
 import { UdpGate } from "./support/udp-gate.js";
@@ -96,6 +96,25 @@ test("a listener that joined a lone server gets a standby when another starts", 
   await eventually("a lone server", () => page.evaluate(() => probe.listener?.status?.move === false));
   await cluster.run("up");
   await standbyIs(page, true);
+});
+
+test("a listener keeps its connection while its server or its standby stands still for a second in a silence", async (t) => {
+  const page = await studio.page(t);
+  await listen(page, await studio.room(), "cell-2-1", "webrtc");
+  await standbyIs(page, true);
+  const sockets: string[] = [];
+  page.on("websocket", (socket) => sockets.push(socket.url()));
+
+  for (const node of ["cell-2-1", "cell-2-2", "cell-2-1"]) {
+    await sleep(2000);
+    await cluster.signal(node, "SIGSTOP");
+    await sleep(1000).finally(() => cluster.signal(node, "SIGCONT"));
+  }
+  await sleep(3000);
+
+  assert.deepEqual(sockets, []);
+  assert.equal(await page.evaluate(() => probe.listener?.state), "connected");
+  assert.ok((await cluster.metric("cell-2-2", /whep_takeovers_total/)) > 0, "the standby has stood in");
 });
 
 test("what a proxy answers in the relay's place ends no speaker", async (t) => {

@@ -108,6 +108,11 @@ public final class Port implements Env, AutoCloseable {
     }
 
     @Override
+    public void sendNow() {
+        loop.outletOf(kind).flush();
+    }
+
+    @Override
     public void post(Runnable task) {
         loop.post(task);
     }

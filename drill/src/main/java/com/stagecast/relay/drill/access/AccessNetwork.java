@@ -91,6 +91,7 @@ public final class AccessNetwork implements AutoCloseable {
             throw e;
         }
         gateways.forEach(each -> each.requestBuffers(BUFFER_BYTES));
+        gateways.forEach(Socket::stampArrivals);
         trunks.requestBuffers(BUFFER_BYTES);
         int ips = atlas.blockSize() / Math.max(1, lines);
         int port = gateway.localAddress().port();

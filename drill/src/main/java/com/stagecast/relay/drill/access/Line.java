@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.access;
 import com.stagecast.relay.drill.swarm.Wire;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
@@ -51,6 +52,7 @@ final class Line implements Wire {
         return down.drain(MOST_A_TURN, at -> {
             Address from = server(Parcel.host(bytes, at), Parcel.port(bytes, at));
             receiver.onArrivalStamp(down.publishedNs());
+            receiver.onCarried(Parcel.timeMs(bytes, at) * Timing.MS);
             receiver.onDatagram(Parcel.clientIp(bytes, at), from, datagram, Parcel.unpack(bytes, at, datagram));
         });
     }

@@ -88,6 +88,9 @@ final class Packer extends Loop {
     private boolean packForClients(Socket gateway) {
         for (int batch = 0; batch < MOST_BATCHES; batch++) {
             int count = inbox.receive(gateway.fd());
+            // In this order, and rounded so, a datagram is never dated earlier than it was sent.
+            long wallNs = System.currentTimeMillis() * Timing.MS;
+            long nowNs = ends.clock().getAsLong();
             for (int i = 0; i < count; i++) {
                 int clientIp = inbox.localIp(i);
                 int host = ends.atlas().hostOfClient(clientIp);
@@ -97,6 +100,9 @@ final class Packer extends Loop {
                     int at = claim(trunk, Parcel.HEAD_BYTES + length);
                     Parcel.write(
                             trunk.bytes, at, false, ends.self(), inbox.peer(i).port(), clientIp, datagram, length);
+                    long stampNs = inbox.arrivedWallNs(i);
+                    long waitedNs = stampNs == 0 ? 0 : Math.max(0, wallNs - stampNs);
+                    Parcel.setTimeMs(trunk.bytes, at, Math.ceilDiv(nowNs - waitedNs, Timing.MS));
                 }
             }
             if (count < Messages.CAPACITY) {

@@ -62,12 +62,13 @@ final class Unpacker extends Loop {
     }
 
     private void unpack(ByteBuffer trunk, int end) {
-        worstDelayNs.accumulateAndGet(ends.clock().getAsLong() - trunk.getLong(Trunk.PACKED), Math::max);
+        long nowNs = ends.clock().getAsLong();
+        worstDelayNs.accumulateAndGet(nowNs - trunk.getLong(Trunk.PACKED), Math::max);
         for (int at = Trunk.HEAD_BYTES; isWhole(trunk, at, end); at += Parcel.bytes(trunk, at)) {
             if (Parcel.isToServer(trunk, at)) {
                 toServer(trunk, at);
             } else {
-                toClient(trunk, at);
+                toClient(trunk, at, Math.floorDiv(nowNs, Timing.MS));
             }
         }
         ends.lines().forEach(line -> line.down.publish());
@@ -90,12 +91,13 @@ final class Unpacker extends Loop {
         }
     }
 
-    private void toClient(ByteBuffer trunk, int at) {
+    private void toClient(ByteBuffer trunk, int at, long nowMs) {
         Line line = ends.lineOf(Parcel.clientIp(trunk, at));
         int size = Parcel.bytes(trunk, at);
         int to = line == null ? -1 : line.down.claim(size);
         if (line != null && to >= 0) {
             line.down.bytes.put(to, trunk, at, size);
+            Parcel.setTimeMs(line.down.bytes, to, Math.max(0, (short) (nowMs - Parcel.timeMs(trunk, at))));
             unpacked.increment();
         }
     }

@@ -150,6 +150,7 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
         delayNs = Long.MAX_VALUE;
         // The link's delay runs while the datagram waits for this thread, so a thread that is behind handles it once.
         long cameNs = nowNs - port.unreadNs();
+        long sentNs = cameNs - port.carriedNs();
         long queuedNs = shared == null ? 0 : shared.admit(datagram.remaining(), cameNs, luck);
         long carriedNs = tenancy == null ? 0 : tenancy.host.carry(nowNs);
         if (queuedNs == Bottleneck.DROPPED
@@ -168,9 +169,9 @@ public final class LinkedDevice implements Device, Env, Machine, Delaying {
                     + distanceNs.applyAsLong(from);
             if (dueNs <= nowNs && frozenUntilNs <= nowNs && copies == 1 && inbound.isEmpty() && tenancy == null) {
                 delayNs = 0;
-                arrivedNs = cameNs;
+                arrivedNs = sentNs;
                 deliver(from, datagram, nowNs - dueNs);
-            } else if (inbound.hold(cameNs, dueNs, from, datagram.array(), datagram.position(), datagram.remaining())) {
+            } else if (inbound.hold(sentNs, dueNs, from, datagram.array(), datagram.position(), datagram.remaining())) {
                 delayNs = Math.clamp(dueNs - nowNs, 0, delayNs);
             } else {
                 watcher.onLost(true, type, nowNs);

@@ -23,6 +23,11 @@ public interface Port {
         return 0;
     }
 
+    /** How long it had been in the drill's trunks before that. */
+    default long carriedNs() {
+        return 0;
+    }
+
     /** Runs costly work once the thread's other clients have been served, and then has the machine ticked. */
     default void inSpareTime(Runnable work) {
         work.run();

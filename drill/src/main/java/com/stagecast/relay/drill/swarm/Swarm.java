@@ -59,6 +59,8 @@ public final class Swarm extends Loop {
     /** When the datagram that is being delivered reached this host, or 0 if that is not known. */
     private long arrivedNs;
 
+    private long carriedNs;
+
     private @Nullable HomeCore home;
     private long drainedNs = nowNs();
     private long timersRanNs = drainedNs;
@@ -165,6 +167,10 @@ public final class Swarm extends Loop {
 
     long unreadNs() {
         return arrivedNs == 0 ? 0 : Math.max(0, stepNs() - arrivedNs);
+    }
+
+    long carriedNs() {
+        return carriedNs;
     }
 
     void vacate(Wire.Place place) {
@@ -274,6 +280,11 @@ public final class Swarm extends Loop {
         @Override
         public void onArrivalStamp(long atNs) {
             arrivedNs = atNs;
+        }
+
+        @Override
+        public void onCarried(long forNs) {
+            carriedNs = forNs;
         }
 
         @Override

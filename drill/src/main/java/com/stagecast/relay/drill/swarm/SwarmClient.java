@@ -56,6 +56,11 @@ public final class SwarmClient implements Env {
         return swarm.unreadNs();
     }
 
+    /** How long it had been in the drill's trunks before that. */
+    public long carriedNs() {
+        return swarm.carriedNs();
+    }
+
     /** Moves to a fresh address without telling the machine, as a NAT does. What comes to the old one is lost. */
     public void changeAddress() {
         if (!closed) {

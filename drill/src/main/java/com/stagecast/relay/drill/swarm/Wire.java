@@ -17,6 +17,9 @@ public interface Wire extends AutoCloseable {
 
         /** Says, just before a datagram is handed over, when it reached this host, on {@link System#nanoTime}. */
         default void onArrivalStamp(long arrivedNs) {}
+
+        /** Says, likewise, how long the drill's own network took to bring it here from its server's host. */
+        default void onCarried(long forNs) {}
     }
 
     /** An address that no client of the receiver has. */

@@ -10,7 +10,10 @@ import com.stagecast.relay.host.Loop;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.linux.Socket;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.wire.Datagram;
+import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sim.Probe;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
@@ -102,6 +105,50 @@ class AccessNetworkTest {
                 trap.released.complete(null);
             }
         }
+    }
+
+    @Test
+    void aClientLearnsHowLongADatagramWasHeldUpAfterItsServerHadSentIt() throws Exception {
+        CompletableFuture<Long> carriedNs = new CompletableFuture<>();
+        Swarm swarm = swarms.getLast();
+        Address client = swarm.ask(() -> {
+                    SwarmClient opened = swarm.open();
+                    opened.start(new Machine() {
+                        @Override
+                        public void onDatagram(Address from, Reader datagram) {
+                            carriedNs.complete(opened.carriedNs());
+                        }
+
+                        @Override
+                        public long onTick() {
+                            return Long.MAX_VALUE;
+                        }
+                    });
+                    return opened.address();
+                })
+                .join();
+        Probe seen = server.start(Probe::echoing);
+        send(swarm, Probe.silent(), server.address(), datagram(1));
+        Address to = client.withPort(seen.next().from().port());
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        CountDownLatch stalled = new CountDownLatch(1);
+        hosts.getFirst().threads().getFirst().post(() -> {
+            stalled.countDown();
+            released.join();
+        });
+        stalled.await();
+
+        long beforeNs = System.nanoTime();
+        server.ask(() -> {
+                    server.send(to, datagram(2), datagram(2).length);
+                    return to;
+                })
+                .join();
+        server.ask(() -> to).join();
+        Thread.sleep(100);
+        released.complete(null);
+
+        assertThat(carriedNs.get()).isBetween(50 * Timing.MS, System.nanoTime() - beforeNs);
     }
 
     @Test

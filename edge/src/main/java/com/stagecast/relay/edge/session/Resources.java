@@ -161,11 +161,6 @@ public final class Resources {
                     }
 
                     @Override
-                    public void beforeStatus() {
-                        resource.session.beforeStatus();
-                    }
-
-                    @Override
                     public void renew(Renewed done) {
                         resource.session.renew(done);
                     }

@@ -8,9 +8,6 @@ import java.util.function.Consumer;
 public interface Session {
     Status status();
 
-    /** Its client is about to be told the status. */
-    default void beforeStatus() {}
-
     /** Whether the client should connect again. */
     enum Move {
         NO,

@@ -297,7 +297,6 @@ final class BrowserSocket extends SocketHandler implements Client {
         if (session == null || last == null || gone) {
             return;
         }
-        session.beforeStatus();
         if (session.status().mustMove()) { // A capped room's next cell wants a receipt that was signed in the move.
             renewAtNs = Math.min(renewAtNs, askedToRenewNs + RENEW_AGAIN_NS);
         }

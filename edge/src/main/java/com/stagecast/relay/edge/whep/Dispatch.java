@@ -46,6 +46,7 @@ final class Dispatch {
                 }
             }
         }
+        port.sendNow(); // Or a stall in the rest of the turn would come after the last look at the clock.
     }
 
     void send(Way to, Writer datagram) {

@@ -11,7 +11,6 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class OwnedCohort {
     /** A standby that plays has missed several reports by then. */
     private static final long STANDBY_LOST_NS = 5 * Standby.LOOK_INTERVAL_NS;
-
-    /** A standby that is back within this time has only stalled. A browser bears as long a stall of its own server. */
-    private static final long LONGEST_STALL_NS = 1500 * Timing.MS;
 
     final Cohort stream;
     final Playback.Placed placed;
@@ -113,18 +109,18 @@ final class OwnedCohort {
     }
 
     /** Whether its players would get a better standby by connecting again, and have waited in vain for their own. */
-    boolean wantsAnotherStandby() {
+    boolean hasWaitedForStandby() {
         weighStandby();
-        return env.nowNs() - LONGEST_STALL_NS >= lacksStandbySinceNs;
+        return env.nowNs() - Standby.LONGEST_STALL_NS >= lacksStandbySinceNs;
     }
 
     private void weighStandby() {
-        boolean lacks = needsAnotherStandby() || voice.standbys().hasBetterThan(placed.standby());
+        boolean lacks = hasLostStandby() || voice.standbys().hasBetterThan(placed.standby());
         lacksStandbySinceNs = lacks ? Math.min(lacksStandbySinceNs, env.nowNs()) : Long.MAX_VALUE;
     }
 
     /** Not while its standby lacks only a feed, as all the others do: joining again would change nothing. */
-    private boolean needsAnotherStandby() {
+    boolean hasLostStandby() {
         boolean isAsGoodAsAny = placed.standby() != null && placed.standby().isPreferred() && !outOfShares;
         return standby != null && !hasLiveStandby() && !isAsGoodAsAny;
     }
@@ -181,7 +177,8 @@ final class OwnedCohort {
         if (!isClaim(in.u64())) {
             return;
         }
-        reportedUs = in.varint();
+        long sentUs = in.varint();
+        reportedUs = voice.absences().canPlay() ? sentUs : reportedUs;
         long lent = in.varint();
         boolean standbyPlays = in.bool();
         Cohort.Mark mark = Cohort.Mark.read(in, env.nowNs());
@@ -246,7 +243,7 @@ final class OwnedCohort {
         }
     }
 
-    /** The standby's clock in its last report, or 0. */
+    /** The standby's clock in the last report that came while this server could play, or 0. */
     long reportedUs() {
         return reportedUs;
     }

@@ -113,7 +113,7 @@ public final class Playback {
 
     /** Whether a player may now be asked to connect again for a standby. The audio of now comes before the cover for a loss. */
     boolean tryAskToMove() {
-        boolean asks = voice.standbys().haveTime() && moves.trySpend(env.nowNs());
+        boolean asks = voice.peers().cellHasTime() && moves.trySpend(env.nowNs());
         env.counters().get("whep_asked_to_move_total").add(asks ? 1 : 0);
         return asks;
     }

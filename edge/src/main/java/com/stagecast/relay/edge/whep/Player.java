@@ -43,6 +43,7 @@ final class Player implements Session, Connection.Events {
     private @Nullable Track track;
     private List<Address> standbysPath = List.of();
     private long enlistAtNs;
+    private long doubtedNs = Long.MAX_VALUE;
     private boolean hasSharedKeys;
     private @Nullable Long standbyClaim;
     private boolean standbyHasKeys;
@@ -117,13 +118,16 @@ final class Player implements Session, Connection.Events {
 
     /** The standby may have forgotten this player. */
     void doubtStandby() {
+        doubtedNs = standbyHasKeys ? playback.env.nowNs() : doubtedNs;
         standbyHasKeys = false;
         enlistAtNs = 0;
     }
 
-    /** Not for one that never reached its standby, and so may take no audio from there. */
+    /** Not for a stock player that never reached its standby, and so may take no audio from there. */
     boolean isDueToEnlist() {
-        return hasSharedKeys && !standbyHasKeys && playback.env.nowNs() >= enlistAtNs;
+        return !standbyHasKeys
+                && playback.env.nowNs() >= enlistAtNs
+                && (hasSharedKeys || (track != null && playback.resources.isFollowed(this)));
     }
 
     /** Behind some NATs the player has another address for each server. */
@@ -159,6 +163,7 @@ final class Player implements Session, Connection.Events {
 
     void onStandbyHasKeys() {
         standbyHasKeys = true;
+        doubtedNs = Long.MAX_VALUE;
     }
 
     @Override
@@ -204,6 +209,7 @@ final class Player implements Session, Connection.Events {
     @Override
     public Status status() {
         boolean hasStandby = standbyHasKeys && cohort.hasLiveStandby();
+        wasAskedToMove = needsAnotherStandby() && (wasAskedToMove || playback.tryAskToMove());
         Move move = mustLeave ? Move.SOON : wasAskedToMove ? Move.NOW : Move.NO;
         return Status.ofListener(
                 admission.room(),
@@ -215,10 +221,12 @@ final class Player implements Session, Connection.Events {
                 cohort.stream.offset());
     }
 
-    /** A connection cannot be given another standby, even if its own was dead before it had the keys. */
-    @Override
-    public void beforeStatus() {
-        wasAskedToMove = (wasGivenUp || cohort.wantsAnotherStandby()) && (wasAskedToMove || playback.tryAskToMove());
+    /** A connection cannot be given another standby. One that failed before it was reached is not worth waiting for. */
+    private boolean needsAnotherStandby() {
+        return wasGivenUp
+                || playback.env.nowNs() - Standby.LONGEST_STALL_NS >= doubtedNs
+                || cohort.hasWaitedForStandby()
+                || (standbyClaim == null && cohort.hasLostStandby());
     }
 
     @Override
@@ -245,7 +253,7 @@ final class Player implements Session, Connection.Events {
         if (reason == Reason.REPLACED) {
             linger(LINGER_NS, () -> end(reason, false));
         } else if (reason == Reason.DRAINING && standbyHasKeys) {
-            linger(2 * Standby.TAKE_FOR_GOOD_NS, this::askForSeatAgain);
+            linger(2 * Standby.LONGEST_STALL_NS, this::askForSeatAgain);
         } else {
             end(reason, true);
         }

@@ -17,8 +17,8 @@ import java.util.List;
 
 /** Holds the keys of other servers' players, and sends to them, unasked, when their owner misses the cell's roll call or must leave before this server. */
 final class Standby implements Absences.Watcher {
-    /** For so long an owner must have been unable to take its players back. */
-    static final long TAKE_FOR_GOOD_NS = 2 * Timing.SECOND;
+    /** Each of a player's two servers waits this long for the other, before it gives that up. */
+    static final long LONGEST_STALL_NS = 2 * Timing.SECOND;
 
     /** A notice of absence does not wait for this. */
     static final long LOOK_INTERVAL_NS = 20 * Timing.MS;

@@ -52,11 +52,17 @@ final class StandbyCohort {
     private LongSupplier shutOutNs = () -> Long.MAX_VALUE;
     private boolean ownerIsAway;
     private long ownersAgeNs = Timing.MAX_AGE_NS;
+    private boolean ownerLeaves;
     private long unneededNs;
+    private long stoppedNs;
     private boolean adopted;
     private long trustUntilNs = Long.MIN_VALUE;
     private long lent;
     private long coveringSinceNs;
+
+    /** The last report that the owner answered while present, or promptly. Such an owner keeps its players, however long it is covered. */
+    private long answeredNs;
+
     private long reportAtNs;
 
     /** The last index of this takeover that the owner has been told of, and may have overtaken unheard, or 0. */
@@ -135,6 +141,8 @@ final class StandbyCohort {
             case PLAYS -> {
                 // Each try that fails is a gap, so the owner must just have shown that it would answer in time.
                 boolean isPrompt = reportedNs >= coveringSinceNs && nowNs - reportedNs < HAND_BACK_NS;
+                boolean keepsPlayers = !ownerIsAway || (isPrompt && !ownerLeaves);
+                answeredNs = keepsPlayers ? Math.max(answeredNs, reportedNs) : answeredNs;
                 if (!hasFeed() || (!ownerIsAway && isPrompt)) {
                     handBack(nowNs);
                 }
@@ -144,7 +152,8 @@ final class StandbyCohort {
     }
 
     /** Returns whether it has sent for so long that the players are to be this server's own. */
-    boolean tend(boolean ownerIsAbsent, boolean ownerLeaves, long nowNs) {
+    boolean tend(boolean ownerIsAbsent, boolean ownerMustLeave, long nowNs) {
+        ownerLeaves = ownerMustLeave;
         ownerIsAway = ownerIsAbsent || ownerLeaves;
         if (part != Part.WAITS || ownerIsAway) {
             List.copyOf(wards).forEach(Ward::endIfRemoved);
@@ -161,9 +170,8 @@ final class StandbyCohort {
                 report(); // An owner that only drains plays on meanwhile, and its answer starts the takeover.
             }
         } else if (part == Part.HANDS_BACK) {
-            if (nowNs - coveringSinceNs >= HAND_BACK_NS && hasFeed()) {
+            if (nowNs - stoppedNs >= HAND_BACK_NS && hasFeed()) {
                 env.counters().get("whep_hand_backs_failed_total").increment();
-                coveringSinceNs = nowNs;
                 outrunOwner();
                 shutOwnerOut(false);
             } else {
@@ -231,7 +239,7 @@ final class StandbyCohort {
 
     private void handBack(long nowNs) {
         part = Part.HANDS_BACK;
-        coveringSinceNs = nowNs;
+        stoppedNs = nowNs;
         stream.finish();
         report();
     }
@@ -248,7 +256,7 @@ final class StandbyCohort {
         if (!hasFeed()) {
             coveringSinceNs = nowNs; // It may be this server that is cut off.
         }
-        boolean isForGood = nowNs - coveringSinceNs >= Standby.TAKE_FOR_GOOD_NS;
+        boolean isForGood = nowNs - Math.max(coveringSinceNs, answeredNs) >= Standby.LONGEST_STALL_NS;
         // The owner overtakes the last report that it gets. One that is not heard could not say that it has.
         if (isForGood || link().silentNs() > Math.min(UNHEARD_NS, nowNs - coveringSinceNs)) {
             if (reportedUsed > 0 && hasFeed()) {

@@ -119,6 +119,11 @@ public final class Absences {
         return absence != null && absence.told && !absence.onlyGray;
     }
 
+    /** Whether this server has a feed, and all of its threads are at work. */
+    public boolean canPlay() {
+        return plays;
+    }
+
     /** Whether it has been absent for so long that it is no use as a standby. */
     public boolean isGone(String server) {
         Absence absence = absent.get(server);

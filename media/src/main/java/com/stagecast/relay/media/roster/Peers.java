@@ -315,6 +315,15 @@ public final class Peers {
         return report != null && !report.load().busy() && isLive(name);
     }
 
+    /** Whether most of the cell's servers that are alive, this one included, have time for work that can wait. */
+    public boolean cellHasTime() {
+        int lead = 0;
+        for (Report report : reports.values()) {
+            lead += report.load().busy() ? -1 : 1;
+        }
+        return lead > 0;
+    }
+
     /** Whether this server has more listeners than its {@link Weight} allows. */
     boolean isOverweight() {
         return weight.isExceededBy(seatsTaken, evenSeats);

@@ -131,7 +131,8 @@ public final class Standbys {
 
     /** Whether a listener who was given this place, or none, for want of a better one would get that by joining again. */
     public boolean hasBetterThan(@Nullable Reservation held) {
-        return (held == null || !held.preferred)
+        Reservation now = held == null ? null : byServer.get(held.server.name()); // another, after a new session
+        return (now == null || !now.preferred)
                 && !candidates.isEmpty()
                 && peers.isLive(candidates.getFirst().server.name());
     }

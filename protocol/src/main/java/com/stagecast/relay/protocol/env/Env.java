@@ -26,6 +26,9 @@ public interface Env {
         }
     }
 
+    /** Sends now what a host would hold back until the end of the turn. */
+    default void sendNow() {}
+
     /** Runs a task on the machine's thread, after the current call has returned. */
     void post(Runnable task);
 

@@ -181,6 +181,11 @@ public final class SwarmShard implements Shard, AutoCloseable {
         }
 
         @Override
+        public long carriedNs() {
+            return client.carriedNs();
+        }
+
+        @Override
         public void inSpareTime(Runnable work) {
             swarm.inSpareTime(() -> {
                 client.wake();

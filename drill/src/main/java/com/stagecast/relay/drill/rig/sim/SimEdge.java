@@ -170,11 +170,11 @@ final class SimEdge {
         @Override
         public void send(Address to, byte[] datagram, int length) {
             byte[] copy = Arrays.copyOf(datagram, length);
-            thread.spend(datagramCostNs);
             world.after(thread.aheadNs(), () -> {
                 requireOrder(to, new Reader(copy));
                 udp.send(to, copy, length);
             });
+            thread.spend(datagramCostNs); // Afterwards, since the fault model has no stall after the last check.
         }
 
         @Override
