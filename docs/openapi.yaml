@@ -1038,5 +1038,6 @@ components:
                   key_serial: { type: integer, description: How many changes of the cluster's keys it has taken. }
                   canary: { $ref: "#/components/schemas/Canary" }
               drain_by_ms: { $ref: "#/components/schemas/DrainBy" }
+              unprotected_speakers: { type: integer, description: "Speakers who are on air through it, and have no source on another machine." }
               out_of_group: { type: boolean, description: "It runs a member of the registry or of a directory that has no leader, or has not caught up." }
               trouble: { type: string, description: "Empty unless it is a bridge that misses a slot's broker, a voice server that a lane does not reach, or a recorder that fails a running recording." }

@@ -45,14 +45,18 @@ final class CellCheck {
 
     CellCheck(ClusterInfo cluster, String name) {
         this.cluster = cluster;
-        cell = cluster.cells().stream()
+        cell = find(cluster, name);
+        nodes = cluster.nodes().stream()
+                .filter(node -> node.cell().equals(name) && !isLeaving(node))
+                .toList();
+    }
+
+    static CellInfo find(ClusterInfo cluster, String name) {
+        return cluster.cells().stream()
                 .filter(each -> each.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("there is no cell \"" + name + "\"; the cluster has "
                         + cluster.cells().stream().map(CellInfo::name).collect(Collectors.joining(", "))));
-        nodes = cluster.nodes().stream()
-                .filter(node -> node.cell().equals(name) && !isLeaving(node))
-                .toList();
     }
 
     Baseline baselineSince(CellCheck earlier) {
@@ -82,16 +86,26 @@ final class CellCheck {
                 .filter(node -> node.roles().contains(Role.DIRECTORY))
                 .filter(node -> node.health() != Health.UP || node.outOfGroup())
                 .forEach(node -> faults.add("the directory of " + node.cell() + " lacks its member " + node.name()));
-        nodes.stream()
-                .filter(node -> node.vitals().onAir() > 0)
-                .forEach(node -> faults.add(
-                        "a speaker is on air through " + node.name() + ", and a restart would cut them off"));
+        faults.addAll(risks());
+        return faults;
+    }
+
+    /** Whom this cell's upgrade would harm, however well the cluster is. */
+    List<String> risks() {
+        List<String> faults = new ArrayList<>(speakersAtRisk(nodes.stream()));
         long seats = cluster.cells().stream().mapToLong(CellInfo::seats).sum() - seatsAtRisk();
         if (seats < listeners()) {
             faults.add(
                     "if the upgrade went wrong, " + seats + " seats would be left for " + listeners() + " listeners");
         }
         return faults;
+    }
+
+    static List<String> speakersAtRisk(Stream<NodeInfo> toStop) {
+        return toStop.filter(node -> node.unprotectedSpeakers() > 0)
+                .map(node -> "a speaker is on air through " + node.name()
+                        + " with no second way, and a restart would cut them off")
+                .toList();
     }
 
     /** @param build the one that every node must run, or empty for any one */
@@ -108,6 +122,13 @@ final class CellCheck {
                             .collect(joining(" and "))
                     + (build.isEmpty() ? "" : ", and should all run " + build));
         }
+        faults.addAll(losses(before));
+        return faults;
+    }
+
+    /** What it had before, and lacks now. */
+    List<String> losses(Baseline before) {
+        List<String> faults = new ArrayList<>();
         boolean isShowOver = before.heardElsewhere()
                 && otherCells().anyMatch(other -> other.canary() == CanaryState.QUIET)
                 && otherCells().noneMatch(other -> other.canary() == CanaryState.HEARING);
@@ -138,7 +159,8 @@ final class CellCheck {
                 .formatted(nodes.size(), Spelling.of(cell.canary()), cell.listeners());
     }
 
-    private List<String> faults() {
+    /** Those of this cell alone. */
+    List<String> ownFaults() {
         List<String> faults = new ArrayList<>();
         if (cell.health() != Health.UP) {
             faults.add("its directory does not answer, or does not hear all of its servers");
@@ -160,16 +182,36 @@ final class CellCheck {
                 faults.add("no audio reaches " + node.name());
             }
         }
+        nodes.stream()
+                .filter(node -> node.outOfGroup() && !node.roles().contains(Role.REGISTRY))
+                .forEach(node -> faults.add(outOfGroup(node)));
+        nodes.stream()
+                .filter(node -> !node.trouble().isEmpty() && !node.roles().contains(Role.RECORDER))
+                .forEach(node -> faults.add(node.trouble()));
+        return faults;
+    }
+
+    /** Those that touch every cell. */
+    static List<String> sharedFaults(ClusterInfo cluster) {
+        List<String> faults = new ArrayList<>();
         cluster.nodes().stream()
-                .filter(node -> node.outOfGroup()
-                        && (node.roles().contains(Role.REGISTRY) || node.cell().equals(cell.name())))
-                .forEach(node -> faults.add(
-                        node.name() + " runs, but takes no part in its group. `stagecast records status` says why"));
+                .filter(node -> node.outOfGroup() && node.roles().contains(Role.REGISTRY))
+                .forEach(node -> faults.add(outOfGroup(node)));
         // A restart leaves a recording to its other recorder, which may be in any cell.
         cluster.nodes().stream()
-                .filter(node -> !node.trouble().isEmpty()
-                        && (node.roles().contains(Role.RECORDER) || node.cell().equals(cell.name())))
+                .filter(node -> !node.trouble().isEmpty() && node.roles().contains(Role.RECORDER))
                 .forEach(node -> faults.add(node.trouble()));
+        cluster.slots().stream()
+                .filter(slot -> cluster.nodes().stream()
+                        .noneMatch(node -> node.name().equals(slot.broker()) && node.health() == Health.UP))
+                .forEach(slot ->
+                        faults.add("slot " + slot.id() + " has no broker that is up, so its rooms have one lane"));
+        return faults;
+    }
+
+    private List<String> faults() {
+        List<String> faults = ownFaults();
+        faults.addAll(sharedFaults(cluster));
         // The brokers' restarts would silence such a cell.
         nodesOfOtherCells().forEach(node -> {
             if (node.roles().contains(Role.BRIDGE) && node.health() != Health.UP) {
@@ -178,12 +220,11 @@ final class CellCheck {
                 faults.add(node.trouble());
             }
         });
-        cluster.slots().stream()
-                .filter(slot -> cluster.nodes().stream()
-                        .noneMatch(node -> node.name().equals(slot.broker()) && node.health() == Health.UP))
-                .forEach(slot ->
-                        faults.add("slot " + slot.id() + " has no broker that is up, so its rooms have one lane"));
         return faults;
+    }
+
+    private static String outOfGroup(NodeInfo node) {
+        return node.name() + " runs, but takes no part in its group. `stagecast records status` says why";
     }
 
     /** A cell that has no other beside it is upgraded a machine at a time. */

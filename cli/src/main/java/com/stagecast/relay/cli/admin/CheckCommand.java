@@ -2,13 +2,10 @@ package com.stagecast.relay.cli.admin;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.stagecast.relay.api.wire.Json;
-import com.stagecast.relay.cli.Failure;
-import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.control.ops.ClusterInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +21,6 @@ import picocli.CommandLine.Option;
             "The exit status is 0 if so, and 1 if not."
         })
 final class CheckCommand implements Callable<Integer> {
-    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
-
     @Mixin
     private final Api api = new Api();
 
@@ -41,18 +36,8 @@ final class CheckCommand implements Callable<Integer> {
             description = "With --after, the build that all of its nodes must run.")
     private String build = "";
 
-    /** The default is a little longer than the canary takes to join again. */
-    @Option(
-            names = "--for-s",
-            paramLabel = "SECONDS",
-            description = "How long it must be well without a break (default: ${DEFAULT-VALUE}).")
-    private int forS = 35;
-
-    @Option(
-            names = "--within-s",
-            paramLabel = "SECONDS",
-            description = "How long it has to become well (default: ${DEFAULT-VALUE}).")
-    private int withinS = 60;
+    @Mixin
+    private final Patience patience = new Patience();
 
     static final class Stage {
         @Option(
@@ -76,50 +61,32 @@ final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (forS < 1 || withinS < 0) {
-            throw new IllegalArgumentException("--for-s must be at least 1, and --within-s at least 0");
-        } else if (stage.before != null && !build.isEmpty()) {
+        patience.check();
+        if (stage.before != null && !build.isEmpty()) {
             throw new IllegalArgumentException("--build goes with --after");
         }
         CellCheck.Baseline baseline = stage.after == null ? null : read(stage.after);
-        long startNs = System.nanoTime();
-        long wellSinceNs = startNs;
-        CellCheck firstWell = null;
-        List<String> said = List.of();
-        while (true) {
-            CellCheck now = new CellCheck(api.call(new Read.GetCluster()), cell);
-            if (firstWell == null) {
-                firstWell = now;
-                wellSinceNs = System.nanoTime();
-            }
-            boolean isLongEnough = System.nanoTime() - wellSinceNs >= forS * Timing.SECOND;
-            List<String> faults = baseline == null ? now.faultsBefore() : now.faultsAfter(baseline, build);
-            if (baseline != null && isLongEnough) {
-                now.faultInReportsSince(firstWell, baseline).ifPresent(faults::add);
-            }
-            if (faults.isEmpty() && isLongEnough) {
-                pass(now, firstWell);
-                return 0;
-            } else if (!faults.isEmpty()) {
-                if (System.nanoTime() - startNs >= withinS * Timing.SECOND) {
-                    throw new Failure(cell
-                            + (baseline == null ? " is not safe to upgrade: " : " has not come back well: ")
-                            + String.join("; ", faults));
-                } else if (!faults.equals(said)) {
-                    api.note("waiting, since " + String.join("; ", faults));
-                }
-                firstWell = null;
-            }
-            said = faults;
-            Thread.sleep(LOOK_EVERY);
-        }
-    }
-
-    private void pass(CellCheck now, CellCheck firstWell) throws IOException {
+        ClusterWatch.Source source = ClusterWatch.through(api);
+        CellCheck.find(source.look(), cell);
+        ClusterWatch.Spell well = new ClusterWatch(source, patience.withinS)
+                .await(
+                        cell + (baseline == null ? " is not safe to upgrade" : " has not come back well"),
+                        patience.forS,
+                        now -> baseline == null ? of(now).faultsBefore() : of(now).faultsAfter(baseline, build),
+                        spell -> baseline == null
+                                ? List.of()
+                                : of(spell.last()).faultInReportsSince(of(spell.first()), baseline).stream()
+                                        .toList());
+        CellCheck now = of(well.last());
         if (stage.before != null) {
-            Files.write(stage.before, Json.write(now.baselineSince(firstWell)));
+            Files.write(stage.before, Json.write(now.baselineSince(of(well.first()))));
         }
         api.print(new Verdict(cell, (stage.before == null ? "came back well: " : "safe to upgrade: ") + now.summary()));
+        return 0;
+    }
+
+    private CellCheck of(ClusterInfo cluster) {
+        return new CellCheck(cluster, cell);
     }
 
     private CellCheck.Baseline read(Path file) throws IOException {

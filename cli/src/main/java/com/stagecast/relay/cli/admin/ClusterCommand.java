@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description = "See and change a running cluster's cells and nodes.",
-        subcommands = CheckCommand.class)
+        subcommands = {UpgradeCommand.class, CheckCommand.class})
 public final class ClusterCommand {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 

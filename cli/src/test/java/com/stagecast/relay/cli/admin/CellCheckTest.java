@@ -42,7 +42,7 @@ class CellCheckTest {
     }
 
     @Test
-    void noUpgradeBeginsWhileASpeakerComesInThroughTheCell() {
+    void noUpgradeBeginsWhileASpeakerHasItsOnlyWayThroughTheCell() {
         assertThat(check(west(), east(), server("w1", Health.UP, "old", 0, vitals(1, 0, 0)))
                         .faultsBefore())
                 .singleElement()
@@ -212,6 +212,7 @@ class CellCheckTest {
                 0,
                 vitals,
                 drainByMs,
+                vitals.onAir(),
                 false,
                 "");
     }
@@ -234,6 +235,7 @@ class CellCheckTest {
                 0,
                 0,
                 WELL,
+                0,
                 0,
                 false,
                 trouble);

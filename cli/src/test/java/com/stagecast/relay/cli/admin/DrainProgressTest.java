@@ -60,6 +60,7 @@ class DrainProgressTest {
                 0,
                 Vitals.UNKNOWN,
                 0,
+                0,
                 false,
                 "");
     }

@@ -55,6 +55,7 @@ public record ClusterInfo(
 
     /**
      * {@code listeners} and {@code vitals} are current only for a voice server that is up in a cell that is not down, and otherwise old or zero. {@code build} is empty, and its levels are 0, unless it is heard.
+     * {@code unprotectedSpeakers} are on air through it, and have no source on another machine.
      * {@code trouble} says why one more restart would cost audio at a bridge, a voice server or a recorder, or is empty.
      */
     public record NodeInfo(
@@ -75,6 +76,7 @@ public record ClusterInfo(
             long listeners,
             Vitals vitals,
             long drainByMs,
+            int unprotectedSpeakers,
             boolean outOfGroup,
             String trouble) {}
 }

@@ -74,6 +74,9 @@ class RtpRestartTest {
         assertThat(studio.cluster.ok(new Read.GetOverview("", 0, 10)).unusual()).hasSize(expected ? 1 : 0);
         assertThat(studio.cluster.nodes(Role.REGISTRY).getFirst().counter("unprotected_rooms"))
                 .isEqualTo(expected ? 1 : 0);
+        assertThat(studio.cluster.ok(new Read.GetCluster()).nodes())
+                .filteredOn(node -> node.unprotectedSpeakers() > 0)
+                .hasSize(expected ? 1 : 0);
     }
 
     @ParameterizedTest

@@ -71,8 +71,10 @@ public final class ClusterView {
                 .map(Node::cell)
                 .collect(Collectors.toSet());
         ServerReports reports = new ServerReports(catalog, voters, rolls, replies);
+        Map<String, Integer> unprotected = rolls.speakers.unprotectedByNode();
         List<ClusterInfo.NodeInfo> nodes = catalog.nodes().stream()
-                .map(node -> describe(node, replies, reports, bridged, builds.of(node)))
+                .map(node -> describe(
+                        node, replies, reports, bridged, builds.of(node), unprotected.getOrDefault(node.name(), 0)))
                 .toList();
         Map<String, List<ClusterInfo.NodeInfo>> servers = nodes.stream()
                 .filter(node -> node.roles().contains(Role.VOICE))
@@ -134,7 +136,8 @@ public final class ClusterView {
             CellSurvey.Replies<List<Server>> replies,
             ServerReports reports,
             Set<String> bridged,
-            NodeBuild build) {
+            NodeBuild build,
+            int unprotectedSpeakers) {
         Optional<Server> server = reports.of(node);
         Health health = switch (node.roles().getFirst()) {
             case VOICE ->
@@ -169,6 +172,7 @@ public final class ClusterView {
                 server.map(Server::listeners).orElse(0L),
                 server.map(Server::vitals).orElse(Vitals.UNKNOWN),
                 node.drainByMs(),
+                unprotectedSpeakers,
                 Stream.of(Role.REGISTRY, Role.DIRECTORY).anyMatch(role -> mesh.isOutOfGroup(node.name(), role)),
                 troubleOf(node, health));
     }

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -260,6 +261,24 @@ public final class Attendance {
         return dependsOnOneMachine(reportsOfHolder(room))
                 || room.stageWithFloor().voices().stream()
                         .anyMatch(voice -> dependsOnOneMachine(reportsOf(new Speaker(room.id(), voice.participant()))));
+    }
+
+    /** For each node, how many of the speakers who are on air through it have no source on another machine. */
+    public Map<String, Integer> unprotectedByNode() {
+        Map<String, Integer> counts = new HashMap<>();
+        watched.forEach((speaker, sighting) -> {
+            Room room = catalog.room(speaker.room());
+            if (room != null
+                    && room.givesFloorTo(speaker.participant())
+                    && !speaker.participant().equals(Names.STAGE)
+                    && dependsOnOneMachine(sighting.current(env.nowNs()))) {
+                sighting.current(env.nowNs())
+                        .flatMap(line -> line.ingestNodes().stream().limit(1))
+                        .distinct()
+                        .forEach(node -> counts.merge(node, 1, Integer::sum));
+            }
+        });
+        return counts;
     }
 
     private boolean dependsOnOneMachine(Stream<Census.Present> reports) {
