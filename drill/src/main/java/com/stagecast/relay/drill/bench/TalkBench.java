@@ -245,10 +245,9 @@ public final class TalkBench {
         for (int i = 0; i < trial.servers(); i++) {
             layout.add("voice-" + i, ip, CELL, Lane.A, false, List.of(Role.VOICE));
         }
-        // Small rooms are bound by the thread that merges their lanes, so servers of one thread use the cores best.
-        VoiceTuning oneThread = new VoiceTuning(VoiceTuning.AUTO, 1, "");
+        VoiceTuning tuning = new VoiceTuning(VoiceTuning.AUTO, trial.threads(), "");
         return new ClusterFile(layout.nodes().stream()
-                .map(node -> node.has(Role.VOICE) ? NodeConfig.of(node).with(oneThread) : NodeConfig.of(node))
+                .map(node -> node.has(Role.VOICE) ? NodeConfig.of(node).with(tuning) : NodeConfig.of(node))
                 .toList());
     }
 }

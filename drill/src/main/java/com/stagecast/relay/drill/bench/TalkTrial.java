@@ -13,6 +13,7 @@ public record TalkTrial(
         int brokers,
         int bridges,
         int servers,
+        int threads,
         boolean oneLane,
         int warmUpS,
         int seconds,

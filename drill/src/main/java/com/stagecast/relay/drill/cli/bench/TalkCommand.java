@@ -31,6 +31,9 @@ final class TalkCommand implements Callable<Integer> {
     @Option(names = "--servers", paramLabel = "N", description = "Voice servers.")
     private int servers = 2;
 
+    @Option(names = "--threads", paramLabel = "N", description = "The send_threads of each.")
+    private int threads = 1;
+
     @Option(names = "--one-lane", description = "Leave lane B out, so that this machine can carry more stages.")
     private boolean oneLane;
 
@@ -48,13 +51,15 @@ final class TalkCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (IntStream.of(stages, brokers, bridges, servers, seconds).anyMatch(each -> each < 1) || warmUpS < 0) {
+        if (IntStream.of(stages, brokers, bridges, servers, threads, seconds).anyMatch(each -> each < 1)
+                || warmUpS < 0) {
             throw new IllegalArgumentException(
-                    "--stages, --brokers, --bridges, --servers and --seconds must be at least 1, and --warm-up at least 0");
+                    "--stages, --brokers, --bridges, --servers, --threads and --seconds must be at least 1, and --warm-up at least 0");
         }
         if (voices < 2 || voices > Stage.MAX_VOICES) {
             throw new IllegalArgumentException("--voices must be 2 to " + Stage.MAX_VOICES);
         }
-        return TalkBench.run(new TalkTrial(stages, voices, brokers, bridges, servers, oneLane, warmUpS, seconds, dir));
+        return TalkBench.run(
+                new TalkTrial(stages, voices, brokers, bridges, servers, threads, oneLane, warmUpS, seconds, dir));
     }
 }

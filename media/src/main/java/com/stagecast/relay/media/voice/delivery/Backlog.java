@@ -23,9 +23,13 @@ public final class Backlog {
     private long end;
     private Mark beforeFirst = Mark.NONE;
 
-    /** From the start, it is given only frames that never change, and keeps them as they are. */
+    /** From now on it is given only frames that never change, and keeps them as they are. */
     void shareFrames() {
         sharesFrames = true;
+    }
+
+    boolean sharesFrames() {
+        return sharesFrames;
     }
 
     void add(FrameBuffer frame, long nowNs) {
@@ -162,7 +166,7 @@ public final class Backlog {
         for (long index = start; index < start + longer.length; index++) {
             int place = (int) index & (longer.length - 1);
             System.arraycopy(timesNs, 2 * placeOf(index), longerNs, 2 * place, 2);
-            longer[place] = index < end ? get(index) : new FrameBuffer();
+            longer[place] = index < end || sharesFrames ? get(index) : new FrameBuffer();
         }
         ring = longer;
         timesNs = longerNs;

@@ -69,6 +69,11 @@ public final class Broadcast implements DatagramWave.Author {
         waves = new Waves<>(schedule, (form, behind) -> new DatagramWave(schedule, this, ifSlow, form, behind));
     }
 
+    /** Whether it has had a {@link Mirror}, and so must be given frames that never change. */
+    public boolean sharesFrames() {
+        return backlog.sharesFrames();
+    }
+
     public boolean isFeedAlive() {
         return schedule.isFeedAlive();
     }

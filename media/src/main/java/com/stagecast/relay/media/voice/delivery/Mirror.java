@@ -45,6 +45,14 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
             this.replies = replies;
         }
 
+        /**
+         * For the hub's thread, which must not touch the mirror: that is in this shard's cache. Nobody may change the frame from now on, since all of the
+         * room's mirrors keep it.
+         */
+        public void sendFrame(Mirror to, FrameBuffer frame, long mergedNs) {
+            audio.offer(() -> to.onFrame(frame, mergedNs));
+        }
+
         public void onTick(long nowNs) {
             timetable.onTick(nowNs);
         }
@@ -73,29 +81,13 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
         this.home = home;
         broadcast = new Broadcast(home.sender, random);
         broadcast.backlog.shareFrames();
+        original.backlog.shareFrames();
         broadcast.speaker = original.speaker;
         feedAlive = original.isFeedAlive();
         Backlog backlog = original.backlog;
         for (long index = backlog.start(); index < backlog.end(); index++) {
-            kept.add(new Kept(new FrameBuffer().set(backlog.get(index)), backlog.addedNs(index)));
+            kept.add(new Kept(backlog.get(index), backlog.addedNs(index)));
         }
-    }
-
-    /** Nobody may change the frame from now on, since all of the room's mirrors keep it. */
-    public void sendFrame(FrameBuffer frame, long mergedNs) {
-        home.audio.offer(() -> {
-            if (open()) {
-                long nowNs = home.env.nowNs();
-                home.sender.pace.onWait(nowNs - mergedNs);
-                feedAlive = true;
-                broadcast.onFrame(frame, nowNs);
-                wake(nowNs + Schedule.GRACE_NS);
-                if (!isFed) {
-                    isFed = true;
-                    home.fed.add(this);
-                }
-            }
-        });
     }
 
     /** Frames are waiting behind a hole. */
@@ -132,6 +124,20 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
     @Override
     public void wake(long byNs) {
         home.timetable.wake(this, byNs);
+    }
+
+    private void onFrame(FrameBuffer frame, long mergedNs) {
+        if (open()) {
+            long nowNs = home.env.nowNs();
+            home.sender.pace.onWait(nowNs - mergedNs);
+            feedAlive = true;
+            broadcast.onFrame(frame, nowNs);
+            wake(nowNs + Schedule.GRACE_NS);
+            if (!isFed) {
+                isFed = true;
+                home.fed.add(this);
+            }
+        }
     }
 
     /** False if it has been closed. */

@@ -57,6 +57,10 @@ public final class Schedule implements Wave.Conductor {
         return feedAlive;
     }
 
+    public boolean playsToAnybody() {
+        return !playing.isEmpty();
+    }
+
     /** How old the room's last frame was when it came. */
     public long ageNs() {
         return ageNs;

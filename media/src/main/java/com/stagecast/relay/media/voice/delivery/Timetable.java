@@ -61,6 +61,14 @@ public final class Timetable<R extends Timetable.Entry> {
         dueNs = Math.min(dueNs, byNs);
     }
 
+    /** Has the room tended at the given time instead, unless it is due already. */
+    public void putOff(Entry room, long untilNs, long nowNs) {
+        if (duesNs.getLong(room.index) > nowNs) {
+            duesNs.set(room.index, untilNs);
+            dueNs = Math.min(dueNs, untilNs);
+        }
+    }
+
     /** Tends a room whether or not it is due, which may put its time off. */
     public void tendNow(R room, long nowNs) {
         long nextNs = tend(room, nowNs, nowNs);

@@ -3,6 +3,7 @@ package com.stagecast.relay.media.voice.room;
 import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.media.stream.Forms;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
+import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.delivery.Timetable;
 import com.stagecast.relay.protocol.env.Env;
@@ -11,11 +12,15 @@ import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One room on this server: its merged stream, and everybody who needs it. */
 public final class Audience extends Timetable.Entry {
+    /** While frames flow and other threads send them, the timer has only to notice that they have stopped, and whether the feed has too. */
+    private static final long FRAMES_STOP_NS = 50 * Timing.MS;
+
     public final long room;
 
     /** That of {@link #oneStream}. */
@@ -29,6 +34,10 @@ public final class Audience extends Timetable.Entry {
     /** Null until somebody has asked for tracks. */
     private @Nullable Tracks tracks;
 
+    /** Mostly one voice talks, so its stream is kept at hand until the room is next tended. */
+    private long lastTrack;
+
+    private @Nullable MergedStream ofLastTrack;
     private final Timetable<Audience> timetable;
     final Attendance attendance = new Attendance();
 
@@ -36,6 +45,13 @@ public final class Audience extends Timetable.Entry {
     int users;
 
     long usedNs;
+
+    /** Until then a frame may put its timer off. */
+    long restsUntilNs;
+
+    /** The grant of {@link #heardFloor}, which saves each frame a look at that. */
+    long heardGrant = -1;
+
     long fedNs;
     long complainedNs;
     long unfedSinceNs;
@@ -88,6 +104,7 @@ public final class Audience extends Timetable.Entry {
         if (takesTracks && tracks == null) {
             tracks = new Tracks(new Outlet(this::wake, new Broadcast(sender, env.random())), env.counters());
             tracks.outlet.tick(broadcast.isFeedAlive(), broadcast.speaker, env.nowNs());
+            lastTrack = 0;
         }
         return takesTracks && tracks != null ? tracks.outlet : oneStream;
     }
@@ -123,6 +140,10 @@ public final class Audience extends Timetable.Entry {
         return (oneStream.takers > 0 ? Forms.MIX : 0) | (tracks != null && tracks.outlet.takers > 0 ? Forms.TRACKS : 0);
     }
 
+    private boolean playsHere() {
+        return oneStream.playsHere() || (tracks != null && tracks.outlet.playsHere());
+    }
+
     void wake(long byNs) {
         timetable.wake(this, byNs);
     }
@@ -133,17 +154,28 @@ public final class Audience extends Timetable.Entry {
         if (!Track.is(frame.grant())) {
             return stream;
         }
-        return tracks == null ? null : tracks.streamOf(frame.grant(), nowNs);
+        if (frame.grant() != lastTrack) {
+            lastTrack = frame.grant();
+            ofLastTrack = tracks == null ? null : tracks.streamOf(lastTrack, nowNs);
+        }
+        return ofLastTrack;
     }
 
     void offer(MergedStream to, FrameBuffer frame, long nowNs) {
         mixGrant = frame.isMix() ? Math.max(mixGrant, frame.grant()) : mixGrant;
         to.offer(frame, nowNs);
         noteHeld(nowNs);
+        restsUntilNs = to.isWaiting() ? 0 : restsUntilNs;
+        if (nowNs < restsUntilNs && !playsHere()) {
+            timetable.putOff(this, nowNs + FRAMES_STOP_NS, nowNs);
+        } else {
+            wake(Math.min(to.dueNs(), nowNs + Schedule.GRACE_NS));
+        }
     }
 
     /** Passes on the frames whose turn has come, and returns when the next is due. */
     long release(boolean isOutage, long nowNs) {
+        lastTrack = 0;
         stream.release(nowNs);
         noteHeld(nowNs);
         if (isOutage) {

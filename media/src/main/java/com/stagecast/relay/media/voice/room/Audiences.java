@@ -8,7 +8,6 @@ import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.LaneMerge;
-import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.delivery.Timetable;
 import com.stagecast.relay.protocol.env.Counter;
@@ -38,6 +37,9 @@ public final class Audiences implements FrameSink {
     private static final long OUTAGE_NS = 200 * Timing.MS;
 
     private static final long COMPLAIN_EVERY_NS = 100 * Timing.MS;
+
+    /** A room whose frames flow is still tended this often. Each time fetches it from memory, and so costs more than a frame does. */
+    private static final long LONGEST_REST_NS = 500 * Timing.MS;
 
     private final Env env;
     private final Mesh mesh;
@@ -165,10 +167,10 @@ public final class Audiences implements FrameSink {
 
     @Override
     public void onFrame(long room, FrameBuffer frame) {
-        frameAgeMs.set((env.nowNs() - frame.captureNs()) / Timing.MS);
+        long nowNs = env.nowNs();
+        frameAgeMs.set((nowNs - frame.captureNs()) / Timing.MS);
         Audience audience = byRoom.get(room);
         if (audience != null && !(maySeatsBeLost.getAsBoolean() && isCapped(room))) {
-            long nowNs = env.nowNs();
             audience.fedNs = nowNs;
             audience.attendance.excuse(nowNs);
             noteFloor(audience, Track.is(frame.grant()) ? floorGrantOf(frame) : frame.grant());
@@ -176,7 +178,6 @@ public final class Audiences implements FrameSink {
             if (stream != null) {
                 complainOfMarks(audience, stream, frame, nowNs);
                 audience.offer(stream, frame, nowNs);
-                audience.wake(Math.min(stream.dueNs(), nowNs + Schedule.GRACE_NS));
             }
         }
     }
@@ -217,6 +218,7 @@ public final class Audiences implements FrameSink {
         audience.unfedSinceNs = alive ? 0 : audience.unfedSinceNs == 0 ? nowNs : audience.unfedSinceNs;
         boolean hasStoodStill = wasDueNs > 0 && nowNs - wasDueNs > LaneMerge.HOLD_NS;
         long heldUntilNs = audience.release(!alive || hasStoodStill, nowNs);
+        audience.restsUntilNs = alive && heldUntilNs == Long.MAX_VALUE ? nowNs + LONGEST_REST_NS : 0;
         if (!alive && nowNs - audience.unfedSinceNs >= OUTAGE_NS) {
             audience.outageNs = nowNs;
         }
@@ -246,8 +248,9 @@ public final class Audiences implements FrameSink {
     }
 
     private void noteFloor(Audience audience, long grant) {
-        if (audience.heardFloor == null || grant > audience.heardFloor.grant()) {
+        if (grant > audience.heardGrant) {
             audience.heardFloor = mesh.feed().floors().under(audience.room, grant);
+            audience.heardGrant = audience.heardFloor == null ? -1 : grant;
         }
     }
 }

@@ -47,6 +47,10 @@ final class MergedStream {
         return mayHold ? merge.dueNs() : Long.MAX_VALUE;
     }
 
+    boolean isWaiting() {
+        return mayHold || isStarting;
+    }
+
     boolean holdsFrames() {
         return mayHold;
     }

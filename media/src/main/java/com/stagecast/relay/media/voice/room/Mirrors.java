@@ -43,12 +43,10 @@ final class Mirrors {
         }
     }
 
-    void onFrame(FrameBuffer frame, long nowNs) {
-        if (!uses.isEmpty()) {
-            FrameBuffer lasting = new FrameBuffer().set(frame);
-            for (int i = 0; i < uses.size(); i++) {
-                uses.get(i).mirror.sendFrame(lasting, nowNs);
-            }
+    void onFrame(FrameBuffer lasting, long nowNs) {
+        for (int i = 0; i < uses.size(); i++) {
+            Use use = uses.get(i);
+            use.shard.sendFrame(use.mirror, lasting, nowNs);
         }
     }
 

@@ -57,6 +57,11 @@ public final class Outlet implements RoomAudio {
         wake.accept(byNs);
     }
 
+    /** Whether the hub's own thread sends it to any listener. */
+    boolean playsHere() {
+        return takers > 0 && broadcast.schedule.playsToAnybody();
+    }
+
     /** Returns when the broadcast is next due. */
     long tick(boolean isFeedAlive, SpeakerState speaker, long nowNs) {
         if (isFeedAlive != broadcast.isFeedAlive() || speaker != broadcast.speaker) {
@@ -73,8 +78,9 @@ public final class Outlet implements RoomAudio {
 
     void onFrame(FrameBuffer frame, long nowNs) {
         audioBytes += frame.payloadBytes();
-        mirrors.onFrame(frame, nowNs);
-        broadcast.onFrame(frame, nowNs);
+        FrameBuffer kept = broadcast.sharesFrames() ? new FrameBuffer().set(frame) : frame;
+        mirrors.onFrame(kept, nowNs);
+        broadcast.onFrame(kept, nowNs);
         if (!watchers.isEmpty()) {
             Frame lasting = frame.toFrame();
             // Backwards, since a watcher may close itself.
