@@ -4,7 +4,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { join } from "node:path";
 import { after, before, type TestContext, test } from "node:test";
-import { eventually, sleep, WEB } from "./support/cluster.js";
+import { Cluster, eventually, sleep, WEB } from "./support/cluster.js";
 import { browserGuest, type Guest, javaGuest } from "./support/guests.js";
 import { Studio } from "./support/studio.js";
 import { timed, timedTest } from "./support/timed.js";
@@ -14,14 +14,18 @@ const PROMISED_GAP_MS = 500;
 const WINDOW_MS = TONE_WINDOW / 48;
 const PITCHES = { ana: 300, ben: 700, cy: 1100, dee: 1700 };
 const NAMES = Object.keys(PITCHES);
-const WARM_UP_S = 20;
+const OTHER_STAGES = Number(process.env.OTHER_STAGES ?? 0);
+/** It stands by for as many again, and takes its share of those of the server that is killed. */
+const STAGES_FOR_A_SERVER = 350;
+const WARM_UP_S = 40;
 const LOUD = 0.2;
 const HEARD = LOUD / 4;
 
 let studio: Studio;
 
 before(async () => {
-  studio = await Studio.open(3, "--cells=1");
+  const servers = Math.max(3, Math.ceil(OTHER_STAGES / STAGES_FOR_A_SERVER));
+  studio = await (OTHER_STAGES ? Studio.around(await Cluster.startForLoad(servers)) : Studio.open(3, "--cells=1"));
 });
 
 after(() => studio.close());
@@ -80,8 +84,8 @@ async function longestGapMs(
 
 /** Returns once they have warmed up. The result waits for their report. */
 async function startOtherStages(t: TestContext): Promise<() => Promise<unknown>> {
-  if (!process.env.OTHER_STAGES) return async () => {};
-  const args = ["bench", "talk", "--dir", studio.cluster.dir, "--stages", process.env.OTHER_STAGES, "--seconds=40"];
+  if (!OTHER_STAGES) return async () => {};
+  const args = ["bench", "talk", "--dir", studio.cluster.dir, `--stages=${OTHER_STAGES}`, "--seconds=40"];
   const load = spawn(join(WEB, "../stagecast"), [...args, `--warm-up=${WARM_UP_S}`]);
   t.after(() => load.kill());
   const ended = once(load, "close");

@@ -52,8 +52,36 @@ lane = '${lane}'
     return cluster;
   }
 
-  async run(...args: string[]): Promise<string> {
-    const env = { ...process.env, STAGECAST_DIR: this.dir };
+  /** One cell for thousands of rooms. Brokers and bridges have nodes of their own, and all have the optimising compiler. */
+  static async startForLoad(voiceServers: number): Promise<Cluster> {
+    const cluster = new Cluster(await mkdtemp(join(tmpdir(), "stagecast-browser-")));
+    const nodes = [
+      ["core-1", "roles = ['broker']\nlane = 'a'"],
+      ["core-2", "roles = ['broker']\nlane = 'b'"],
+      ["core-3", "roles = ['broker']\nlane = 'a'\nspare = true"],
+      ["control", "roles = ['registry', 'directory']\ncell = 'cell-1'"],
+      ...["a", "b"].map((lane) => [`bridge-${lane}`, `roles = ['bridge']\ncell = 'cell-1'\nlane = '${lane}'`]),
+      ...Array.from({ length: voiceServers }, (_, i) => [
+        `cell-1-${i + 1}`,
+        "roles = ['voice']\ncell = 'cell-1'\nsend_threads = 1",
+      ]),
+    ];
+    const port = Number(process.env.STAGECAST_TEST_PORT ?? 14000);
+    const tables = nodes.map(
+      ([name, keys], i) => `[[node]]\nname = '${name}'\n${keys}\naddress = '127.0.0.1:${port + 10 * i}'\n`,
+    );
+    await writeFile(join(cluster.dir, "cluster.toml"), tables.join("\n"));
+    const printed = await cluster.#run(["up"], { _JAVA_OPTIONS: "-XX:TieredStopAtLevel=4 -Xms256m -Xmn32m" });
+    cluster.relayUrl = /stagecast:\/\/\S+/.exec(printed)?.[0] ?? "";
+    return cluster;
+  }
+
+  run(...args: string[]): Promise<string> {
+    return this.#run(args);
+  }
+
+  async #run(args: string[], more: NodeJS.ProcessEnv = {}): Promise<string> {
+    const env = { ...process.env, ...more, STAGECAST_DIR: this.dir };
     return (await promisify(execFile)(join(WEB, "../stagecast"), args, { env })).stdout.trim();
   }
 

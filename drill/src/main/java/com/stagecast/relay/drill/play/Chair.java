@@ -5,9 +5,11 @@ import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Script;
 import com.stagecast.relay.drill.rig.RoomSettings;
 import com.stagecast.relay.drill.scenario.Turns;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one room through the control API: opens it, passes its floor round, and ends it. It belongs to the director. */
@@ -39,7 +41,7 @@ final class Chair {
         turns = room.group().turns();
         random = stage.scenario.seeds().stream("chair", room.number());
         studio = new Studio(crew, room, speakers, (speaker, grant) -> {
-            stage.soon(() -> control.onHolder(room.name(), grant, speaker));
+            stage.soon(() -> control.onHolder(room.name(), grant, turns.onStage() ? Names.STAGE : speaker));
         });
     }
 
@@ -73,10 +75,18 @@ final class Chair {
             return;
         }
         inStudio(Studio::connect);
-        control.grant(room.name(), Talker.nameOf(holder), answer -> {
+        ControlClient.Done held = answer -> {
             onSettled(answer);
             then.run();
-        });
+        };
+        if (turns.onStage()) {
+            control.setStage(
+                    room.name(),
+                    IntStream.range(0, speakers).mapToObj(Talker::nameOf).toList(),
+                    held);
+        } else {
+            control.grant(room.name(), Talker.nameOf(holder), held);
+        }
         if (stage.ends(room)) {
             // Its listeners are judged up to its end, so the frames on their way to them must get there.
             stage.at(room.closesNs() + Script.SLOT_NS, () -> {
@@ -90,6 +100,13 @@ final class Chair {
     private void handOff() {
         changing = true;
         forced = false;
+        if (turns.onStage()) {
+            // Voices have no common order, so the next begins once the last can no longer be heard.
+            holder = (holder + 1) % speakers;
+            inStudio(_ -> studio.windDown(
+                    0, () -> stage.at(stage.nowNs() + Timing.MAX_AGE_NS + Script.SLOT_NS, () -> onSettled(null))));
+            return;
+        }
         boolean stubborn = random.nextDouble() < turns.deposedKeepsSending().share();
         long keepsSendingNs = stubborn ? turns.deposedKeepsSending().forS().secondsAsNs(random) : 0;
         inStudio(_ -> studio.windDown(keepsSendingNs, () -> stage.soon(this::request)));

@@ -7,6 +7,7 @@ import com.stagecast.relay.drill.history.RoomHistory;
 import com.stagecast.relay.drill.rig.Admin;
 import com.stagecast.relay.drill.rig.Admin.Answer;
 import com.stagecast.relay.drill.rig.RoomSettings;
+import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -58,6 +59,16 @@ final class ControlClient {
 
     void grant(String room, String speaker, Done done) {
         call(room, Kind.GRANT, speaker, List.of(), (admin, id, then) -> admin.grant(id, room, speaker, then), done);
+    }
+
+    void setStage(String room, List<String> voices, Done done) {
+        call(
+                room,
+                Kind.GRANT,
+                Names.STAGE,
+                List.of(),
+                (admin, id, then) -> admin.setStage(id, room, voices, then),
+                done);
     }
 
     void read(String room, Done done) {

@@ -69,7 +69,7 @@ final class SoundCheck {
 
     /** Its listeners are numbered as the show's are, so each host has the same part of them. */
     private static Scenario scenario(Scenario show) {
-        Turns turns = new Turns(2, Draw.of(4), false, false, 0, 0, false, NOBODY, false);
+        Turns turns = new Turns(2, Draw.of(4), false, false, 0, 0, false, NOBODY, false, false);
         RoomGroup room = new RoomGroup(
                 "sound~check",
                 1,

@@ -29,7 +29,12 @@ final class Studio {
     private final RandomGenerator random;
     private final List<Talker> talkers = new ArrayList<>();
     private final Runnable nextSlot = this::speak;
+    private final boolean isStage;
     private Talker holder;
+
+    /** On a stage, the stamps count turns where they would have the grant. */
+    private long turn;
+
     private long grant;
     private int slot;
     private int owedSoFar;
@@ -46,6 +51,7 @@ final class Studio {
         for (int i = 0; i < speakers; i++) {
             talkers.add(new Talker(crew, room, i, random, onFloor));
         }
+        isStage = room.group().turns().onStage();
         holder = talkers.getFirst();
         holder.mustTalkBy(room.opensNs());
     }
@@ -64,7 +70,7 @@ final class Studio {
     void windDown(long keepsSendingNs, Runnable then) {
         recordHandoff();
         changing = true;
-        if (keepsSendingNs == 0 && room.group().turns().holderTalksOn()) {
+        if (isStage || (keepsSendingNs == 0 && room.group().turns().holderTalksOn())) {
             then.run();
             return;
         }
@@ -82,7 +88,8 @@ final class Studio {
     /** The API has acknowledged who holds the floor. */
     void expect(int speaker, long acknowledgedGrant) {
         holder = talkers.get(speaker);
-        grant = acknowledgedGrant;
+        grant = isStage ? Math.max(grant, acknowledgedGrant) : acknowledgedGrant;
+        turn++;
         if (changing) {
             holder.takeFloor();
         }
@@ -124,14 +131,16 @@ final class Studio {
         owedSoFar += owed ? 1 : 0;
         Talk talk = room.group().talk();
         for (Talker talker : talkers) {
-            long under = talker.talksUnder(captureNs);
+            long under =
+                    isStage && (changing || turn == 0 || !talker.equals(holder)) ? 0 : talker.talksUnder(captureNs);
+            long stamped = isStage ? turn : under;
             if (under != 0 && isSpeech(talker)) {
-                int length = (int) talk.frameBytes().next(random) - (crew.stage.wrapsStamps ? Envelope.BYTES : 0);
+                int length = (int) talk.frameBytes().next(random) - (wraps() ? Envelope.BYTES : 0);
                 boolean isOwed = owed && talker.equals(holder);
-                byte[] stamp = Stamp.speech(script, under, slot, owedSoFar, isOwed, length);
-                talker.send(wrap(Stamp.withStalled(stamp, stalledSoFar), under), under, captureNs);
+                byte[] stamp = Stamp.speech(script, stamped, slot, owedSoFar, isOwed, length);
+                talker.send(wrap(Stamp.withStalled(stamp, stalledSoFar), stamped), under, captureNs);
             } else if (under != 0 && talk.silence() == Talk.Silence.DTX && slot % SLOTS_PER_DTX_FRAME == 0) {
-                talker.send(wrap(Stamp.dtx(script, under, slot), under), under, captureNs);
+                talker.send(wrap(Stamp.dtx(script, stamped, slot), stamped), under, captureNs);
             }
         }
         crew.at(script.captureNs(++slot), nextSlot);
@@ -146,7 +155,11 @@ final class Studio {
     }
 
     private byte[] wrap(byte[] stamp, long under) {
-        return crew.stage.wrapsStamps ? Envelope.wrap(under, stamp) : stamp;
+        return wraps() ? Envelope.wrap(under, stamp) : stamp;
+    }
+
+    private boolean wraps() {
+        return isStage || crew.stage.wrapsStamps;
     }
 
     private boolean isSpeech(Talker talker) {

@@ -9,6 +9,7 @@ import com.stagecast.relay.drill.rig.LinkModel;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
@@ -41,6 +42,7 @@ final class Talker implements SpeakerEvents, Device.Watcher {
     private static final long GRACE_NS = 500 * Timing.MS;
 
     private static final int GRACE_ROUND_TRIPS = 5;
+    private static final int SPEECH_DB = -20;
 
     /** How many frames a paused speaker had captured, and sends when it wakes. */
     private static final int BACKLOG_FRAMES = 5;
@@ -164,7 +166,8 @@ final class Talker implements SpeakerEvents, Device.Watcher {
         }
         long ageNs = nowNs() - captureNs;
         long deviceCaptureNs = line.device.env().nowNs() - ageNs;
-        if (line.sdk.send(payload, (int) (Script.SLOT_NS / 1000), deviceCaptureNs) != null) {
+        int level = room.group().turns().onStage() ? Track.level(SPEECH_DB) : Track.NO_LEVEL;
+        if (line.sdk.send(payload, (int) (Script.SLOT_NS / 1000), deviceCaptureNs, level) != null) {
             framesUnderGrant++;
             if (sentGrant != line.sdk.grant()) {
                 sentGrant = line.sdk.grant();

@@ -18,6 +18,7 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Playout;
 import com.stagecast.relay.sdk.listen.Seating;
+import com.stagecast.relay.sdk.listen.Voice;
 import org.jspecify.annotations.Nullable;
 
 /** One listener's stay in one room: the application around the real SDK, which reports all that it sees. */
@@ -155,7 +156,21 @@ final class Visit implements ListenerEvents {
     }
 
     @Override
+    public boolean wantsVoices() {
+        return room.group().turns().onStage();
+    }
+
+    @Override
+    public void onVoice(Voice voice, Frame frame) {
+        play(frame, Envelope.openTurn(frame));
+    }
+
+    @Override
     public void onFrame(Frame frame) {
+        play(frame, stage.wrapsStamps ? Envelope.open(frame) : frame);
+    }
+
+    private void play(Frame frame, Frame bare) {
         if (judging && phone != null) {
             long nowNs = stage.fromRig(phone.device.drillNs());
             long concealedNs = phone.playout.concealedNs();
@@ -165,10 +180,7 @@ final class Visit implements ListenerEvents {
             if (phone.playout.concealedNs() > concealedNs) {
                 ear.onConcealed(phone.playout.concealedNs() - concealedNs, nowNs);
             }
-            ear.onFrame(
-                    stage.wrapsStamps ? Envelope.open(frame) : frame,
-                    nowNs,
-                    phone.app.heldNs().getAsLong());
+            ear.onFrame(bare, nowNs, phone.app.heldNs().getAsLong());
         }
     }
 

@@ -25,9 +25,18 @@ public final class Envelope {
 
     /** The frame with its bare stamp, which is empty if this is no envelope. A frame with no grant gets the envelope's. */
     public static Frame open(Frame frame) {
+        return open(frame, frame.grant() == 0);
+    }
+
+    /** The same for a voice's frame, whose envelope has the number of its turn. */
+    public static Frame openTurn(Frame frame) {
+        return open(frame, true);
+    }
+
+    private static Frame open(Frame frame, boolean takesGrant) {
         byte[] bytes = frame.payload();
         boolean intact = bytes.length >= BYTES && bytes[0] == OPUS_TOC;
-        long grant = intact && frame.grant() == 0 ? ByteBuffer.wrap(bytes).getInt(1) : frame.grant();
+        long grant = intact && takesGrant ? ByteBuffer.wrap(bytes).getInt(1) : frame.grant();
         return new Frame(
                 grant,
                 frame.sequence(),

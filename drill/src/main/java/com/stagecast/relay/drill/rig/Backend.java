@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.drill.fault.Timer;
@@ -52,6 +53,15 @@ public final class Backend implements Admin {
     public void grant(String requestId, String room, String speaker, Consumer<Answer<Room>> done) {
         Write<RoomInfo> write = speaker.isEmpty() ? new Write.RevokeFloor(room) : new Write.GrantFloor(room, speaker);
         call(requestId, write, Backend::room, done);
+    }
+
+    @Override
+    public void setStage(String requestId, String room, List<String> voices, Consumer<Answer<Room>> done) {
+        call(
+                requestId,
+                new Write.SetStage(room, voices.stream().map(StageVoice::new).toList()),
+                Backend::room,
+                done);
     }
 
     @Override

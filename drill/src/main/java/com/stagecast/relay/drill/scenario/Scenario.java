@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.server.config.Table;
 import java.io.IOException;
@@ -109,6 +110,14 @@ public record Scenario(
         Map<String, Talk> talks = in.table("talk", all -> byName(all, (_, table) -> Talk.read(table)));
         talks.putIfAbsent("steady", Talk.STEADY);
         List<RoomGroup> rooms = groups(in, extent.scale(), talks);
+        Habits habits = Habits.read(in);
+        if (rooms.stream()
+                .anyMatch(group -> group.turns().onStage()
+                        && (group.tier() == Tier.MAIN || habits.clients().hasBrowsers()))) {
+            throw in.bad(
+                    "rooms",
+                    "can have stages only as standard rooms with listeners on the SDK, since a drill's frames cannot be mixed");
+        }
         RandomGenerator random = new Seeds(seed).stream("faults", 0);
         return new Scenario(
                 source,
@@ -121,7 +130,7 @@ public record Scenario(
                 rooms,
                 named(in, "speaker_link", in.text("speaker_link", Link.PERFECT.name()), "link", links),
                 listenerLinks(in, links),
-                Habits.read(in),
+                habits,
                 in.tables("events", table -> Event.read(table, extent, rooms)).stream()
                         .sorted(Comparator.comparingLong(Event::atNs))
                         .toList(),

@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.scenario;
 
+import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.server.config.Table;
 
 /**
@@ -11,6 +12,7 @@ import com.stagecast.relay.server.config.Table;
  * @param straightBack the share after which the floor returns at once to its last holder
  * @param holderTalksOn whether a holder talks until its SDK says that the floor is gone, or stops at the request
  * @param nearWrap whether sequences start just below where 16 and 32 bits wrap
+ * @param onStage whether all speakers are voices of a stage, and take their turns with no call
  */
 public record Turns(
         int speakers,
@@ -21,7 +23,8 @@ public record Turns(
         double straightBack,
         boolean holderTalksOn,
         Episode deposedKeepsSending,
-        boolean nearWrap) {
+        boolean nearWrap,
+        boolean onStage) {
     private enum Handoff {
         BARRIER,
         FAST
@@ -42,9 +45,17 @@ public record Turns(
                 in.share("straight_back"),
                 in.flag("holder_talks_on"),
                 in.table("deposed_keeps_sending", Episode::read),
-                in.choice("first_sequence", FirstSequence.ZERO) == FirstSequence.NEAR_WRAP);
+                in.choice("first_sequence", FirstSequence.ZERO) == FirstSequence.NEAR_WRAP,
+                in.flag("stage"));
         if (turns.speakers == 1 && turns.turnS.max() > 0) {
             throw in.bad("turn_s", "needs speakers = 2 or more");
+        }
+        if (turns.onStage
+                && (turns.speakers > Stage.MAX_VOICES
+                        || turns.contested + turns.straightBack + turns.deposedKeepsSending.share() > 0
+                        || turns.holderTalksOn)) {
+            throw in.bad(
+                    "stage", "takes up to " + Stage.MAX_VOICES + " speakers, and none of the keys about hand-offs");
         }
         return turns;
     }

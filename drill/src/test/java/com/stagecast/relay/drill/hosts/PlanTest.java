@@ -83,6 +83,15 @@ class PlanTest {
     }
 
     @Test
+    void theShippedHostsGiveEachBrokerOfTenThousandStagesItsOwn() throws IOException {
+        assertThat(nodes(shipped("ten-thousand-stages", "stages")).stream()
+                        .filter(node -> node.has(Role.BROKER))
+                        .map(Node::machine))
+                .hasSize(14)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void theShippedHostsCanPlayAWholeFinalsNight() throws IOException {
         Plan plan = shipped("finals-night-hosts", "night");
 

@@ -78,6 +78,11 @@ final class OwnRooms implements Admin {
     }
 
     @Override
+    public void setStage(String requestId, String room, List<String> voices, Consumer<Answer<Room>> done) {
+        admin.setStage(prefix + requestId, nameOf(room), voices, done);
+    }
+
+    @Override
     public void readRoom(String room, Consumer<Answer<Room>> done) {
         admin.readRoom(nameOf(room), done);
     }
