@@ -144,6 +144,10 @@ public final class Ear {
         trace = trace == null && hasHeard() ? new JoinTrace(lastPlayedNs) : trace;
     }
 
+    public String trace() {
+        return trace == null ? "" : trace.toString();
+    }
+
     /** Whether {@link #onJoinDatagram} is of use. */
     public boolean isTraced() {
         return trace != null;
@@ -522,6 +526,6 @@ public final class Ear {
                 cleanPlayed,
                 1,
                 false,
-                trace == null ? "" : trace.toString()));
+                trace()));
     }
 }
