@@ -242,7 +242,10 @@ final class Visit implements ListenerEvents {
     private void checkAnswered(long nowNs) {
         boolean awaited = ear.who().server().isEmpty() && !troubled;
         if (awaited && nowNs - answeredNs > ANSWER_DUE_NS && stage.programme.faultyNs(answeredNs, nowNs) == 0) {
-            tally.count(Key.HALF_JOINS, nowNs, ear.who() + " was neither seated nor refused for over 10 s; in ms from its start: " + ear.trace());
+            tally.count(
+                    Key.HALF_JOINS,
+                    nowNs,
+                    ear.who() + " was neither seated nor refused for over 10 s; in ms from its start: " + ear.trace());
         }
         answeredNs = nowNs;
     }

@@ -170,7 +170,8 @@ public final class Door {
         if (isFull.test(room.id()) && !hasTicket && !mayReplace(locate)) {
             return new Route.Seats(cell, Reason.OVERLOADED, List.of(), referrals);
         }
-        Placement placement = narrow.apply(peers.placement(!hasTicket));
+        boolean needsFreeSeat = locate.needsFreeSeat() && !hasTicket && !cell.equals(locate.receiptCell());
+        Placement placement = narrow.apply(needsFreeSeat ? peers.freeSeats() : peers.placement(!hasTicket));
 
         // Clients ask all over the cell, so each that we see stands for one at every door. They are counted in halves,
         // since one that was referred asks two doors.

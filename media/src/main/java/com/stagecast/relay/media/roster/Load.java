@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
  * @param weight see {@link Weight}
  * @param seatsTaken which passes its seats when it has inherited listeners
  * @param forJoins how many newcomers it asks the doors for
+ * @param forFreeSeats the same without the seats that seem deserted, which serve only their own listeners
  * @param forTickets how many listeners of the cell's other servers it asks them for
  * @param unseated how often its door has lately had no sure seat for a displaced listener
  * @param queue the joins that wait there
@@ -30,6 +31,7 @@ record Load(
         int weight,
         int seatsTaken,
         int forJoins,
+        int forFreeSeats,
         int forTickets,
         int unseated,
         QueueState queue,
@@ -40,7 +42,11 @@ record Load(
     Writer write(Writer out) {
         out.clear().choice(Topic.DIRECTORY).bool(serving).bool(committing).bool(busy);
         out.varint(latenessMs).varint(weight);
-        queue.write(out.varint(seatsTaken).varint(forJoins).varint(forTickets).varint(unseated));
+        queue.write(out.varint(seatsTaken)
+                .varint(forJoins)
+                .varint(forFreeSeats)
+                .varint(forTickets)
+                .varint(unseated));
         return out.list(
                 crowds.long2IntEntrySet(),
                 (to, crowd) -> to.varint(crowd.getLongKey()).varint(crowd.getIntValue()));
@@ -53,6 +59,7 @@ record Load(
                 in.bool(),
                 in.count(),
                 Math.min(in.count(), Weight.FULL),
+                in.count(),
                 in.count(),
                 in.count(),
                 in.count(),

@@ -73,6 +73,7 @@ public final class Peers {
     private double cellsWelcome;
     private boolean anyFlooded;
     private Placement forJoins = Placement.NONE;
+    private Placement forFreeSeats = Placement.NONE;
     private Placement forTickets = Placement.NONE;
 
     /** @param standingBy for how many of that server's listeners this one is the standby */
@@ -166,6 +167,12 @@ public final class Peers {
     public Placement placement(boolean needsDirectory) {
         refresh();
         return needsDirectory ? forJoins : forTickets;
+    }
+
+    /** The servers that can take a join which replaces no seat. */
+    public Placement freeSeats() {
+        refresh();
+        return forFreeSeats;
     }
 
     /** Whether this server has well over the mean share of its cell's listeners, by the last reports. */
@@ -399,6 +406,7 @@ public final class Peers {
                     weight.percent(),
                     seatsTaken,
                     joins,
+                    offer(Math.min(seatsNotOwed() - seatsTaken, room)),
                     tickets,
                     unseated.recent(now),
                     queue,
@@ -428,8 +436,10 @@ public final class Peers {
 
     /** The doors are told at once, or they would go on sending a rush here. */
     private boolean hasJustFilled() {
-        Report last = seatsTaken < seatsForNewcomers() ? null : reports.get(self.name());
-        return last != null && last.load().forJoins() > 0;
+        Report last = seatsTaken < seatsNotOwed() ? null : reports.get(self.name());
+        return last != null
+                && (last.load().forFreeSeats() > 0
+                        || (seatsTaken >= seatsForNewcomers() && last.load().forJoins() > 0));
     }
 
     /** Those whom the doors have turned away ask again in 100 ms. */
@@ -497,6 +507,7 @@ public final class Peers {
         Report before = reports.put(node, report);
         stale |= before == null
                 || (before.load().forJoins() == 0) != (report.load().forJoins() == 0)
+                || (before.load().forFreeSeats() == 0) != (report.load().forFreeSeats() == 0)
                 || before.load().serving() != report.load().serving()
                 || before.load().committing() != report.load().committing();
     }
@@ -520,6 +531,7 @@ public final class Peers {
         Catalog catalog = mesh.catalog();
         List<Placement.Server> serving = new ArrayList<>();
         List<Placement.Server> committing = new ArrayList<>();
+        List<Placement.Server> free = new ArrayList<>();
         crowdsElsewhere.clear();
         reports.forEach((name, report) -> {
             Node node = catalog.node(name);
@@ -535,6 +547,8 @@ public final class Peers {
                 if (report.load().committing()) {
                     committing.add(new Placement.Server(
                             node, report.load().forJoins(), report.load().weight()));
+                    free.add(new Placement.Server(
+                            node, report.load().forFreeSeats(), report.load().weight()));
                 }
             }
         });
@@ -552,6 +566,7 @@ public final class Peers {
                 .orElse(0);
         forTickets = Placement.byWeight(serving, joinWaitNs);
         forJoins = Placement.byWeight(committing, joinWaitNs);
+        forFreeSeats = Placement.byWeight(free, joinWaitNs);
         cellsWelcome = QueueState.welcomeAt(evenWait(forJoins).waitNs());
         env.counters().get("cell_servers_live").set(serving.size());
     }

@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's question to a door. It is padded, and no {@link Route} is longer, so a door amplifies nothing.
  *
- * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | displaced | receipt's cell | guess | zeros, to 400 or 800 bytes</pre>
+ * <pre>LOCATE | nonce (8) | version | purpose | step | room | preferred cell | displaced | receipt's cell | guess | needs a free seat | zeros, to 400 or 800 bytes</pre>
  *
  * @param preferredCell empty to leave the choice to the door
  * @param isProbe whether it is twice as long, which pays for an {@code OFFER} from a door that names itself first
  * @param isDisplaced whether the listener says that it has lost a seat, and so is not to wait behind newcomers
  * @param receiptCell the cell that may still hold its seat, and whose servers are then named even if they are full. Otherwise empty
  * @param isGuess whether it has no receipt, and names that cell only in case an earlier run of its app has a seat there
+ * @param needsFreeSeat whether it knows that it replaces no seat, other than in the receipt's cell
  */
 public record Locate(
         Purpose purpose,
@@ -26,13 +27,14 @@ public record Locate(
         boolean isProbe,
         boolean isDisplaced,
         String receiptCell,
-        boolean isGuess) {
+        boolean isGuess,
+        boolean needsFreeSeat) {
     public static final int BYTES = 400;
 
     private static final int PURPOSE_AT = 1 + Long.BYTES + 1;
 
     public Locate(Purpose purpose, Step step, String room, String preferredCell) {
-        this(purpose, step, room, preferredCell, false, false, "", false);
+        this(purpose, step, room, preferredCell, false, false, "", false, false);
     }
 
     /** What the client is looking for. */
@@ -85,6 +87,7 @@ public record Locate(
                 .bool(isDisplaced)
                 .text(receiptCell)
                 .bool(isGuess)
+                .bool(needsFreeSeat)
                 .padTo(isProbe ? 2 * BYTES : BYTES);
     }
 
@@ -109,6 +112,7 @@ public record Locate(
                 in.limit() >= 2 * BYTES,
                 in.bool(),
                 in.text(),
+                in.bool(),
                 in.bool());
     }
 }

@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
  * others are dropped: two hellos would be two joins, and the later would replace the earlier.
  */
 final class Race {
+    /** Over two seconds of probes. */
+    private static final int MOST_SILENT = 12;
+
     private final Owner owner;
     private final List<Address> waiting = new ArrayList<>();
     private final List<Line> running = new ArrayList<>(1);
+    private final List<Line> silent = new ArrayList<>(0); // probes that were given up, the oldest first
     private final Map<Address, Long> barredUntilNs = new HashMap<>();
     private long shortWaitNs;
     private long restingSinceNs;
@@ -90,6 +94,22 @@ final class Race {
         return null;
     }
 
+    /**
+     * Goes on with a probe that was given up, since its offer has come after all. Otherwise a client whose answers all take
+     * longer than its patience would never get in. Null if there is none, or another server has been sent a hello.
+     */
+    @Nullable
+    Line takeBack(long session) {
+        for (Line line : silent) {
+            if (line.id == session && greeted() == null) {
+                silent.remove(line);
+                running.add(line);
+                return line;
+            }
+        }
+        return null;
+    }
+
     /** Takes an {@code OFFER} or a {@code BUSY} for one of its lines. */
     void onHandshake(Line line, int type, Reader in, long nowNs) {
         int busyBefore = line.busyAnswers();
@@ -120,6 +140,7 @@ final class Race {
     /** Hangs up, and forgets the list. */
     void stop() {
         waiting.clear();
+        silent.clear();
         while (!running.isEmpty()) {
             drop(running.get(0));
         }
@@ -155,6 +176,10 @@ final class Race {
             waiting.clear(); // by now the door knows better
         } else if (nowNs >= owner.giveUpNs(line)) {
             drop(line);
+            if (!line.hasSaidHello()) {
+                silent.subList(0, Math.max(0, silent.size() + 1 - MOST_SILENT)).clear();
+                silent.add(line);
+            }
             owner.onSilent(line);
         }
     }

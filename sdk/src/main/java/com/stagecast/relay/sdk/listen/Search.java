@@ -78,6 +78,7 @@ final class Search implements Locator.Events, Race.Owner {
     private boolean tokenDoubted;
     private boolean ticketDoubted;
     private boolean toldOfEnd;
+    private boolean wasRefusedASeat;
     private boolean seatIsGone; // its receipt's cell has refused it, so that holds no seat for it
 
     enum Goal {
@@ -209,6 +210,7 @@ final class Search implements Locator.Events, Race.Owner {
     /** Takes a door's or a server's answer that is not sealed, with its type and number read. */
     void onAnswer(Address from, int type, long id, Reader in) {
         Line line = type == Datagram.ROUTE ? null : race.find(id);
+        line = line == null && type == Datagram.OFFER ? race.takeBack(id) : line;
         if (type == Datagram.ROUTE) {
             jam.onDoor();
         }
@@ -315,6 +317,7 @@ final class Search implements Locator.Events, Race.Owner {
                 excuseWait(line);
                 race.bar(line.address, nowNs + retryNs);
                 if (reason == Reason.OVERLOADED) {
+                    wasRefusedASeat = true;
                     seatIsGone |= line.cell().equals(cellOfSeat());
                     if (locator.guesses.onRefusedBy(line.cell())) {
                         foundFull = true; // The doors have said so already.
@@ -459,6 +462,7 @@ final class Search implements Locator.Events, Race.Owner {
         }
         locator.setDisplaced(credentials.hasJoined());
         locator.setReceiptCell(cellOfSeat());
+        locator.setNeedsFreeSeat(credentials.hasReceipt() || wasRefusedASeat);
         // A question that is a probe too cannot tell a full server of the receipt.
         locator.setProbing(
                 failures == 0 && !credentials.hasJoined() && cellOfSeat().isEmpty());

@@ -77,6 +77,7 @@ public final class Locator {
     private boolean probes;
     private boolean isDisplaced;
     private String receiptCell = "";
+    private boolean needsFreeSeat;
     private boolean racesCells;
     private @Nullable Address firstDoor;
     private @Nullable Address lastDoor;
@@ -197,6 +198,11 @@ public final class Locator {
     /** Sets whether the doors are told that the listener has lost a seat. */
     public void setDisplaced(boolean displaced) {
         isDisplaced = displaced;
+    }
+
+    /** See {@link Locate#needsFreeSeat}. */
+    public void setNeedsFreeSeat(boolean needs) {
+        needsFreeSeat = needs;
     }
 
     /** See {@link Locate#receiptCell}. */
@@ -463,7 +469,8 @@ public final class Locator {
                             current.isProbe,
                             isDisplaced,
                             isGuess ? guesses.cell() : receiptCell,
-                            isGuess)
+                            isGuess,
+                            needsFreeSeat)
                     .write(new Writer(), current.nonce);
             current.askedNs.put(door, env.nowNs());
             env.send(door, out.array(), out.length());

@@ -39,6 +39,21 @@ class AnsweredJoinTest {
         assertThat(phone.causes).contains(Cause.OVERLOADED);
     }
 
+    /** As on a device that is short of CPU, every answer comes after the listener has stopped waiting for it. */
+    @Test
+    void listenersWhoGetEveryAnswerASecondLateAreSeatedWithinFiveSuchWaits() {
+        Show wide = new Show(3, 4, 1);
+        for (int n = 0; n < 40; n++) {
+            Phone phone = wide.phone(wide.token("fan" + n), ListenerOptions.DEFAULT, 20);
+            phone.downlinkNs = SECOND;
+            phone.jitterNs = SECOND / 10;
+        }
+
+        wide.run(5 * 1200);
+
+        assertThat(wide.phones).allMatch(phone -> phone.moves > 0);
+    }
+
     private static byte[] busy(long session, int ms, boolean isQueued) {
         return new Writer()
                 .u8(Datagram.BUSY)
