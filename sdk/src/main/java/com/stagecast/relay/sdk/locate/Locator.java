@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.door.Locate;
 import com.stagecast.relay.protocol.door.Route;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.time.Jitter;
 import com.stagecast.relay.protocol.wire.Budgets;
@@ -447,7 +448,10 @@ public final class Locator {
     }
 
     private void fail(Reason reason) {
-        long pauseNs = longestPauseNs(FIRST_PAUSE_NS, env.nowNs() - startedNs);
+        long searchedNs = env.nowNs() - startedNs;
+        // The deserted seats that it is not offered come free within a lease.
+        boolean isSoon = needsFreeSeat && reason == Reason.OVERLOADED && searchedNs < Request.LEASE_MS * Timing.MS;
+        long pauseNs = longestPauseNs(FIRST_PAUSE_NS, isSoon ? searchedNs / 2 : searchedNs);
         pause(pauseNs / 2 + Jitter.below(env, pauseNs / 2), reason);
     }
 
