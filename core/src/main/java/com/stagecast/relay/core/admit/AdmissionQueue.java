@@ -33,6 +33,12 @@ public final class AdmissionQueue {
     /** Until a queue has stood for this long it knows neither its rate, nor how long the same crowd has made the others' queues. */
     private static final long MEASURED_AFTER_NS = 400 * Timing.MS;
 
+    /**
+     * While a crowd arrives, its datagrams can leave the workers a tenth of their usual time. So until then a low rate sends nobody
+     * away, unless other servers are running out of work.
+     */
+    private static final long SETTLED_AFTER_NS = 800 * Timing.MS;
+
     private static final long SWEEP_NS = 60 * Timing.MS;
 
     /** Far longer than any check of a token. A turn that a bug has left open ends then, or a few would stop the queue for good. */
@@ -77,7 +83,7 @@ public final class AdmissionQueue {
         SLOW,
         /** It has no seat just now, or its directory is behind. */
         SHUT,
-        /** It has no seat, and another server may have one. */
+        /** It has no seat or no time, and another server may have. */
         DIVERTED
     }
 
@@ -112,7 +118,7 @@ public final class AdmissionQueue {
     /** 0 if a join from this address would get a place, and otherwise how long it is to stay away. The address may be forged. */
     public long refusalNs(Address from, boolean isDisplaced) {
         int ahead = ahead(from.host(), isDisplaced);
-        long waitNs = measuredWaitNs(ahead);
+        long waitNs = mayTurnAway() ? rate.timeForNs(ahead) : 0;
         if (passage.get() == Passage.DIVERTED || waitNs > soonerElsewhereNs()) {
             turnedAway.increment();
             return ELSEWHERE;
@@ -223,7 +229,7 @@ public final class AdmissionQueue {
     /** How many are worth keeping. The rest were taken at a rate that it has not kept up, or would now do better elsewhere. */
     private int inReach() {
         long reachNs = isFlooded() ? LONGEST_WAIT_NS : 2 * LONGEST_WAIT_NS;
-        return isMeasured() && passage.get() != Passage.SHUT
+        return mayTurnAway() && passage.get() != Passage.SHUT
                 ? rate.joinsIn(Math.min(soonerElsewhereNs(), reachNs))
                 : MAX_WAITING;
     }
@@ -249,6 +255,10 @@ public final class AdmissionQueue {
         return env.nowNs() - standsSinceNs >= DEADLINE_NS;
     }
 
+    private boolean mayTurnAway() {
+        return env.nowNs() - standsSinceNs >= (handOverNs < LONGEST_WAIT_NS ? MEASURED_AFTER_NS : SETTLED_AFTER_NS);
+    }
+
     private boolean isMeasured() {
         return env.nowNs() - standsSinceNs >= MEASURED_AFTER_NS;
     }
@@ -256,7 +266,7 @@ public final class AdmissionQueue {
     private void sendOn(List<Place> lost) {
         turnedAway.add(lost.size());
         // In a flood no server is better, and whoever is sent on would go ahead of the others there.
-        boolean rests = isFlooded() && handOverNs == Long.MAX_VALUE && passage.get() == Passage.OPEN;
+        boolean rests = isFlooded() && handOverNs > LONGEST_WAIT_NS && passage.get() == Passage.OPEN;
         QueueState state = state();
         for (int i = 0; i < lost.size(); i++) {
             retry.onAsked();

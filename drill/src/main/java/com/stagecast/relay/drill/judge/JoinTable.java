@@ -17,6 +17,7 @@ final class JoinTable {
             heading.add(step.name().toLowerCase(Locale.ROOT).replace('_', ' '));
         }
         heading.add("of it, unread on its host");
+        heading.add("one of them");
         List<List<String>> rows = new ArrayList<>(List.of(heading));
         tally.joinSteps.forEach((name, steps) -> rows.add(row(name, steps)));
         return rows.size() == 1 ? List.of() : List.of(new Report.Table("What joins waited for, mean ms", rows));
@@ -31,6 +32,7 @@ final class JoinTable {
             row.add(Long.toString(Math.round(ns / 1e6 / steps.joins)));
         }
         row.add(Long.toString(Math.round(steps.unreadNs / 1e6 / steps.joins)));
+        row.add(steps.example);
         return row;
     }
 }

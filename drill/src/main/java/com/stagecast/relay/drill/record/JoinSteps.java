@@ -13,6 +13,9 @@ public final class JoinSteps {
     /** How long their datagrams lay unread on their own hosts. It is part of the steps' time. */
     public long unreadNs;
 
+    /** The trace of the last that was added. */
+    public String example = "";
+
     /** What a listener waits for. At any moment it is one of these. */
     public enum Step {
         /** To start, or to conclude that its servers are gone. */
@@ -32,6 +35,7 @@ public final class JoinSteps {
         for (int i = 0; i < ns.length; i++) {
             ns[i] += other.ns[i];
         }
+        example = other.example;
         joins += other.joins;
         hellos += other.hellos;
         unreadNs += other.unreadNs;

@@ -61,6 +61,7 @@ final class JoinTrace {
         if (step == Step.FIRST_FRAME && steps.hellos > 0) {
             note("", step, nowNs);
             steps.joins = 1;
+            steps.example = text + ", hears " + (nowNs - startNs) / Timing.MS;
             long upToS = Math.max(1, 2 * Long.highestOneBit((nowNs - startNs) / Timing.SECOND));
             tally.joinSteps(cause + ", " + (upToS > 8 ? "over 8" : upToS / 2 + " to " + upToS) + " s")
                     .add(steps);

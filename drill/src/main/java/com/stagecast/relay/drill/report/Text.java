@@ -48,7 +48,7 @@ final class Text {
                 String padding = " ".repeat(width - row.get(i).length());
                 cells.append("  ").append(last.get(i).matches("[0-9.]+") ? padding + row.get(i) : row.get(i) + padding);
             }
-            line(cells.toString());
+            line(cells.toString().stripTrailing());
         }
     }
 

@@ -40,13 +40,15 @@ final class EvenWait {
 
     /**
      * The wait beyond which a join is to be sent on. Rates swing from one moment to the next, and following each swing would only
-     * shuffle the crowd. So until a quarter of the servers are about to run dry, only a queue that is overfull sends anybody on.
+     * shuffle the crowd. So until a quarter of the servers are about to run dry, only a queue that is overfull, and twice as long as the even wait, sends anybody on.
      */
     long handOverNs() {
         if (isKnown() && 4 * nearlyDry >= servers) {
             return waitNs() * 5 / 4 + DETOUR_NS;
         }
-        return waitNs() < AdmissionQueue.RETRY_NS ? AdmissionQueue.LONGEST_WAIT_NS : Long.MAX_VALUE;
+        return waitNs() < AdmissionQueue.LONGEST_WAIT_NS
+                ? Math.max(AdmissionQueue.LONGEST_WAIT_NS, 2 * waitNs())
+                : Long.MAX_VALUE;
     }
 
     private boolean isKnown() {

@@ -72,6 +72,7 @@ public final class Peers {
 
     private double cellsWelcome;
     private boolean anyFlooded;
+    private boolean hasIdlePeers;
     private Placement forJoins = Placement.NONE;
     private Placement forFreeSeats = Placement.NONE;
     private Placement forTickets = Placement.NONE;
@@ -220,6 +221,11 @@ public final class Peers {
     /** Whether the doors have another server to offer a newcomer. */
     public boolean hasSeatElsewhere() {
         return placement(true).hasSeatBesides(self.name());
+    }
+
+    /** Whether over a quarter of the cell's servers are others that have free seats, time and no queue. */
+    public boolean hasIdlePeers() {
+        return hasIdlePeers;
     }
 
     /** Whether the doors have stopped offering this server for lack of a feed, while others play this room and have seats. */
@@ -554,6 +560,14 @@ public final class Peers {
         });
         anyFlooded = reports.values().stream()
                 .anyMatch(report -> report.load().queue().welcome() < 1);
+        long idle = free.stream()
+                .filter(server -> server.freeSeats() > 0 && server.weight() > 0)
+                .map(server -> server.node().name())
+                .filter(name -> !name.equals(self.name()) && hasTime(name))
+                .filter(name ->
+                        Objects.requireNonNull(reports.get(name)).load().queue().waiting() == 0)
+                .count();
+        hasIdlePeers = 4 * idle > serving.size();
         longestJoinWaitNs = reports.values().stream()
                 .filter(report -> report.load().forJoins() > 0)
                 .mapToLong(report -> report.load().queue().waitNs())

@@ -270,7 +270,7 @@ final class Search implements Locator.Events, Race.Owner {
             excused = failures + 1;
             askedEarly = false;
             begunNs = env.nowNs();
-            locator.recall(locator.learnedDoors(), line.isQueued() ? null : line.address);
+            locator.recall(locator.learnedDoors(), line.isQueued() ? null : locator.lastDoor());
         } else if (line.busyAnswers() > 0) {
             begunNs = line.busyUntilNs(); // The rest that it was given is its pause.
         }

@@ -112,6 +112,7 @@ public final class Locator {
         final Map<Address, Long> askedNs = new HashMap<>();
         final Map<Address, Reader> offers = new HashMap<>();
         boolean isProbe;
+        boolean suspectsCell; // the listener's own, which has then had its first round
         long verdictNs;
         long roundNs;
         int rounds;
@@ -312,6 +313,7 @@ public final class Locator {
                 attempt = new Attempt(Steering.clientId(env.random()), env.nowNs());
                 attempt.verdictNs = verdictNs(env.nowNs());
                 attempt.isProbe = probes && !hasFailed;
+                attempt.suspectsCell = racesCells && purpose == Locate.Purpose.RESUME;
             }
             nextRound(attempt);
         }
@@ -401,6 +403,9 @@ public final class Locator {
         if (current.shortlist == null) {
             long now = env.nowNs();
             current.shortlist = new Shortlist(avoidedLast(seats.referrals()));
+            if (current.suspectsCell) {
+                current.shortlist.nextRound();
+            }
             current.rounds = 1;
             current.roundNs = shortWaitNs(answerNs);
             dueNs = now + Math.max(current.roundNs, leastRoundNs);

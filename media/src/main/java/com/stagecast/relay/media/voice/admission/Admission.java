@@ -114,6 +114,7 @@ public final class Admission {
                 (roster.peers().hasTimeForMore() ? seats.free() : Math.min(0, seats.free())) + deserted()
                         > checked.size(),
                 roster.peers().hasSeatElsewhere() || catalog.cells().size() > 1,
+                roster.peers().hasIdlePeers(),
                 !seats.isFullOfStandbys(),
                 seats.table.count(Seat.State.JOINING) - checked.size(),
                 Pace.isLate(roster.peers().longestJoinWaitNs()),

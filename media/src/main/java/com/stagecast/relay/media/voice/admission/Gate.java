@@ -92,7 +92,8 @@ public final class Gate {
         if (!now.hasSeat()) {
             return now.hasSeatElsewhere() ? Passage.DIVERTED : Passage.SHUT;
         }
-        return passageWithSeat();
+        Passage passage = passageWithSeat();
+        return passage == Passage.SLOW && now.hasIdlePeers() ? Passage.DIVERTED : passage;
     }
 
     private Passage passageWithSeat() {

@@ -5,6 +5,7 @@ package com.stagecast.relay.media.voice.admission;
  *
  * @param hasSeat whether a newcomer can expect a seat, and would not harm those who are seated
  * @param hasSeatElsewhere whether another server may have one
+ * @param hasIdlePeers whether many others would take a newcomer at once
  * @param hasPlaceForStandby whether it can stand by for one more
  * @param joining how many joins wait for their commit
  * @param isCellRushed whether joins wait for time at any server of the cell
@@ -13,10 +14,11 @@ package com.stagecast.relay.media.voice.admission;
 public record Vacancy(
         boolean hasSeat,
         boolean hasSeatElsewhere,
+        boolean hasIdlePeers,
         boolean hasPlaceForStandby,
         int joining,
         boolean isCellRushed,
         long handOverNs) {
     /** Of an empty server that knows of no other. */
-    public static final Vacancy AT_START = new Vacancy(true, false, true, 0, false, Long.MAX_VALUE);
+    public static final Vacancy AT_START = new Vacancy(true, false, false, true, 0, false, Long.MAX_VALUE);
 }

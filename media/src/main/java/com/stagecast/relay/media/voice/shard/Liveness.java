@@ -13,7 +13,8 @@ import java.util.Set;
  *
  * <p>Each listener pings every 3 s at a moment of its own, so a thread's pings are a steady stream, which thins out at once when many
  * leave. If it does while joins are short of time or of seats, all are challenged. Those who have not answered 600 ms later are <i>silent</i>,
- * unless the stream has recovered: a queue in the network delays pings, but does not stop them.
+ * unless the stream has recovered: a queue in the network delays pings, but does not stop them. If hardly any pings come while the crowd's
+ * other datagrams do, each listener's audio waits for its answer, since the joins need that time.
  *
  * <p>Time here is the arrival of the last datagram that was read, so answers that wait in the socket make nobody silent.
  */
@@ -29,6 +30,9 @@ final class Liveness {
     private static final long JITTER_NS = 50 * Timing.MS;
 
     private static final double SKIPPED_AFTER_NEWS = 1.0 / 6;
+
+    /** With under this share of their pings, while other datagrams arrive, most have surely gone. */
+    private static final double DESERTED_SHARE = 0.25;
 
     private static final int CHALLENGES = 3;
     private static final long ROUND_NS = 150 * Timing.MS;
@@ -57,6 +61,10 @@ final class Liveness {
     private int rounds;
     private int challengesPerStep;
     private boolean holdsAudio;
+    private boolean holdsUnanswered;
+    private boolean hasRead; // in this step
+    private int pings; // in this step
+    private double pingShare = 1; // of those that were lately due
 
     /** A listener's session. */
     interface Listener {
@@ -97,11 +105,13 @@ final class Liveness {
     /** Any datagram of a client has been read, after this long in the socket. */
     void onRead(long afterNs) {
         waitedNs = afterNs;
+        hasRead = true;
     }
 
     /** A watched listener has sent something. */
     void onHeard(Listener listener, boolean mayBePing) {
         missing = Math.max(0, missing - (mayBePing ? 1 : 0));
+        pings += mayBePing ? 1 : 0;
         if (unanswered() > 0 && !unanswered.remove(listener)) {
             silent.remove(listener);
         }
@@ -119,7 +129,7 @@ final class Liveness {
 
     /** How many are sent no audio, for their silence. */
     int held() {
-        return holdsAudio ? silent.size() : 0;
+        return (holdsAudio ? silent.size() : 0) + (holdsUnanswered ? unanswered.size() : 0);
     }
 
     /**
@@ -135,9 +145,17 @@ final class Liveness {
         missing += Math.max(0, due - excused);
         excused = Math.max(0, excused - due);
         double tooMany = MISSING_BY_CHANCE + perNs * JITTER_NS;
+        pingShare = pingShare * Math.exp(hasRead ? -due / tooMany : 0) + pings / tooMany;
+        pings = 0;
+        hasRead = false;
         if (!unanswered.isEmpty()) {
+            if (lacksTime && !holdsUnanswered && pingShare < DESERTED_SHARE) {
+                holdsUnanswered = true;
+                unanswered.forEach(Listener::holdAudio);
+            }
             check();
         } else {
+            holdsUnanswered = false;
             missing = rounds > 0 ? 0 : Math.min(missing, tooMany); // A check has just ended.
             rounds = 0;
             if (missing == tooMany && mayCheck) {
