@@ -152,6 +152,20 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void norDoWorkersThatItLeavesATenthOfTheirTimeAtFirst() {
+        server.setWorkNs(10 * SECOND / PER_SECOND);
+        world.after(500 * MS, () -> server.setWorkNs(SECOND / PER_SECOND));
+        List<Visitor> crowd = new ArrayList<>();
+        for (int n = 0; n < PER_SECOND; n++) {
+            crowd.add(new Visitor(host(n + 1), false));
+            world.runFor(MS / 2);
+        }
+        world.runFor(1500 * MS);
+
+        assertThat(crowd).allMatch(Visitor::wasServed);
+    }
+
+    @Test
     void aLongQueueIsSentOnToServersThatHaveNoneAndNobodyIsToldToRest() {
         queue.setHandOverNs(100 * MS);
         List<Visitor> visitors = flood(1, n -> host(n + 1));

@@ -317,13 +317,13 @@ final class Search implements Locator.Events, Race.Owner {
                 excuseWait(line);
                 race.bar(line.address, nowNs + retryNs);
                 if (reason == Reason.OVERLOADED) {
-                    wasRefusedASeat = true;
                     seatIsGone |= line.cell().equals(cellOfSeat());
                     if (locator.guesses.onRefusedBy(line.cell())) {
                         foundFull = true; // The doors have said so already.
                         race.stop();
                         pauseIfOver(locator.guesses.hasMore() ? 0 : retryNs);
                     } else {
+                        wasRefusedASeat = true;
                         onOverloaded();
                     }
                 } else {
