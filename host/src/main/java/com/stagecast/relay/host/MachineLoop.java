@@ -277,6 +277,11 @@ public final class MachineLoop extends Loop implements Env {
     }
 
     @Override
+    public int offloadBatch() {
+        return Workers.JOBS_IN_A_SLICE;
+    }
+
+    @Override
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
         workers.add(work, done);
     }

@@ -118,6 +118,11 @@ public final class Port implements Env, AutoCloseable {
     }
 
     @Override
+    public int offloadBatch() {
+        return loop.offloadBatch();
+    }
+
+    @Override
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
         loop.offload(work, done);
     }

@@ -14,6 +14,9 @@ import java.util.function.Supplier;
  * So all the jobs of a turn wake one worker, and the worker wakes the loop once for a millisecond's results.
  */
 final class Workers {
+    /** Of key exchanges, at about 60 microseconds each. */
+    static final int JOBS_IN_A_SLICE = 16;
+
     /** Beyond this the caller does the work, which slows its intake. */
     private static final int MAX_UNFINISHED = 4096;
 

@@ -50,8 +50,6 @@ public final class AdmissionQueue {
     /** This much work is given to the workers at once, so a receipt's signature waits no longer for them. */
     private static final long AT_WORKERS_NS = 20 * Timing.MS;
 
-    private static final int LEAST_AT_WORKERS = 2;
-
     /** So many times as much may be under way in all. On a busy machine the hops between threads take far longer than the work. */
     private static final int UNDER_WAY_FACTOR = 8;
 
@@ -299,7 +297,7 @@ public final class AdmissionQueue {
 
     /** The rate is a guess at first, so more are put under way only as others finish. */
     private boolean mayStart() {
-        int window = LEAST_AT_WORKERS + Math.min(finishedSince, rate.joinsIn(AT_WORKERS_NS));
+        int window = env.offloadBatch() + Math.min(finishedSince, rate.joinsIn(AT_WORKERS_NS));
         return atWorkers < window
                 && underWay.size() < UNDER_WAY_FACTOR * window
                 && switch (passage.get()) {

@@ -194,6 +194,11 @@ final class FaultyRole implements Env, Machine {
     }
 
     @Override
+    public int offloadBatch() {
+        return host.offloadBatch();
+    }
+
+    @Override
     public <T> void offload(Supplier<T> work, Consumer<T> done) {
         host.offload(work, done);
     }

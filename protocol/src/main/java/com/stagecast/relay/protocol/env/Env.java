@@ -62,6 +62,11 @@ public interface Env {
         post(() -> done.accept(work.get()));
     }
 
+    /** About how many key exchanges a worker does for one wake-up. With fewer in flight, they mostly wait for threads to run. */
+    default int offloadBatch() {
+        return 2;
+    }
+
     /**
      * Lets datagrams that arrive before then wait to be read together, which saves waking for each. Ticks and tasks
      * still come on time.
