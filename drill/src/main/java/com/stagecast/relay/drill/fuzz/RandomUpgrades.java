@@ -28,6 +28,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A seed's upgrade under a live show. A cluster of the base build rolls forward to this one, back in any order, and forward again, and then
@@ -35,6 +37,7 @@ import java.util.Random;
  * changes hands is recorded.
  */
 public final class RandomUpgrades {
+    private static final Logger LOG = LoggerFactory.getLogger(RandomUpgrades.class);
     private static final String STAGE = "stage";
     private static final String RECORDED = "recorded";
     private static final int STAGE_LISTENERS = 3;
@@ -48,17 +51,18 @@ public final class RandomUpgrades {
             name = "upgrade"
             seed = %d
             speaker_link = "near"
+            listener_clients = { sdk = 0.5, webrtc = 0.3, websocket = 0.2 }
             listener_links = { near = 0.6, far = 0.4 }
 
             [scale]
-            run_s = 270
+            run_s = 280
             cells = 2
             voice_servers_per_cell = 3
             seats_per_server = 100
 
             [[rooms]]
             id = "match"
-            listeners = 8
+            listeners = 10
             curve = [[0, 0], [2, 1]]
             speakers = 3
             turn_s = [1, 4]
@@ -75,6 +79,14 @@ public final class RandomUpgrades {
 
             [link.far]
             rtt_ms = [80, 160]
+
+            # After a fault the judge gives a listing 10 s to come right. It knows nothing of the restarts, so they excuse no more.
+            [[faults]]
+            at_s = 3
+            for_s = 0.5
+            do = "crash"
+            role = "registry"
+            pick = "leader"
 
             [pass]
             gap_ms = 500
@@ -97,6 +109,9 @@ public final class RandomUpgrades {
     private int turns;
     private int faults;
 
+    /** Whether a node has been started that may be sent what it cannot read. */
+    private boolean wasTooLate;
+
     private RandomUpgrades(long seed, Build base) {
         this.seed = seed;
         this.base = base;
@@ -112,7 +127,7 @@ public final class RandomUpgrades {
             cluster.fleet().start(recorder);
         }
         cluster.layout().nodes().forEach(node -> rollout.requireRuns(node, base));
-        rollout.awaitWell();
+        rollout.awaitWell(List.of());
         baseLevel = cluster.ok(new Read.GetCluster()).upgrade().level();
         rig = new SimRig(cluster, seed);
     }
@@ -181,9 +196,9 @@ public final class RandomUpgrades {
 
     private void roll(String way, List<List<Node>> steps, Build build) {
         for (List<Node> nodes : steps) {
-            doing = "rolling %s, at %s".formatted(way, names(nodes));
+            begin("rolling %s, at %s".formatted(way, names(nodes)));
             rollout.restart(nodes, build, dice.chance(0.5), (long) (dice.anySize(0.1, 1.5) * Timing.SECOND));
-            settle();
+            settle(nodes);
             if (dice.chance(FAULTS_A_STEP) && faults < MOST_FAULTS_WHILE_ROLLING) {
                 suffer(doing);
             }
@@ -192,25 +207,26 @@ public final class RandomUpgrades {
 
     /** First in one cell. Afterwards a base build that lacks the level must stand aside, and do no harm. */
     private void raiseLevel() {
-        doing = "raising the level";
+        begin("raising the level");
         int level = Levels.OWN.highest();
         for (String scope : List.of("cell-1", "")) {
             cluster.ok(new Write.RaiseLevel(scope, level));
-            settle();
+            settle(List.of());
         }
         if (cluster.ok(new Read.GetCluster()).upgrade().level() != level) {
             violations.add("level " + level + " is not in force");
         }
         List<Node> nodes = rollout.steps().get(dice.whole(0, rollout.steps().size() - 1));
-        doing = "going back too late, at " + names(nodes);
+        begin("going back too late, at " + names(nodes));
+        wasTooLate = baseLevel < level;
         rollout.restart(nodes, base, false, Timing.SECOND);
         runFor(3);
-        Fit expected = baseLevel < level ? Fit.TOO_OLD : Fit.FITS;
+        Fit expected = wasTooLate ? Fit.TOO_OLD : Fit.FITS;
         cluster.ok(new Read.GetCluster()).nodes().stream()
                 .filter(node -> names(nodes).contains(node.name()) && node.fit() != expected)
                 .forEach(node -> violations.add("%s: %s is %s".formatted(doing, node.name(), node.fit())));
         rollout.restart(nodes, next, false, Timing.SECOND);
-        settle();
+        settle(nodes);
     }
 
     private static List<String> names(List<Node> nodes) {
@@ -221,20 +237,20 @@ public final class RandomUpgrades {
         List<Node> nodes = cluster.layout().nodes();
         Node victim = nodes.get(dice.whole(0, nodes.size() - 1));
         Fault.Kind kind = Fault.Kind.valueOf(dice.oneOf("CRASH", "PAUSE", "DEAF_TO_SERVERS", "DISK_LOSS"));
-        doing = "%s, and %s of %s".formatted(when, kind, victim.name());
+        begin("%s, and %s of %s".formatted(when, kind, victim.name()));
         Injection fault =
                 rig.injector().inject(Fault.of(kind, Fault.Target.MACHINE, Fault.Pick.RANDOM, 0), List.of(victim));
         faults++;
         runFor(dice.anySize(0.2, 3));
         fault.undo().run();
-        settle();
+        settle(List.of(victim));
     }
 
-    private void settle() {
-        rollout.awaitWell();
+    private void settle(List<Node> back) {
+        rollout.awaitWell(back);
         cluster.ok(new Write.GrantFloor(RECORDED, Sources.name(++turns % 2)));
         for (Node node : cluster.layout().nodes()) {
-            if (cluster.node(node.name()).counter("dropped_total:malformed") > 0) {
+            if (!wasTooLate && cluster.node(node.name()).counter("dropped_total:malformed") > 0) {
                 throw new IllegalStateException(node.name() + " could not read a message");
             }
         }
@@ -245,6 +261,11 @@ public final class RandomUpgrades {
                         .formatted(doing, rig.nowNs() / Timing.SECOND, tally));
             }
         }
+    }
+
+    private void begin(String step) {
+        doing = step;
+        LOG.debug("{} ms: {}", rig.nowNs() / Timing.MS, step);
     }
 
     private void runFor(double seconds) {

@@ -76,9 +76,11 @@ final class Rollout {
         }
     }
 
-    void awaitWell() {
+    /** Where a voice server is among the nodes that have just come back, its listeners are given time to find new standbys. */
+    void awaitWell(List<Node> back) {
+        boolean tookStandbys = back.stream().anyMatch(node -> node.has(Role.VOICE));
         long untilNs = cluster.world().nowNs() + WELL_WITHIN_NS;
-        cluster.world().runFor(NOTICED_NS);
+        cluster.world().runFor(tookStandbys ? (long) (RandomScenario.USUAL_SETTLE_S * Timing.SECOND) : NOTICED_NS);
         for (List<String> awaited = awaited(); !awaited.isEmpty(); awaited = awaited()) {
             if (cluster.world().nowNs() > untilNs) {
                 throw new IllegalStateException("these never became well: " + awaited);

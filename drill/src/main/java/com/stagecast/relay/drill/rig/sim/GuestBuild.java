@@ -17,12 +17,17 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.TokenKeys;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.seam.Build;
+import com.stagecast.relay.drill.rig.sim.seam.Host;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.ingest.Ports;
 import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.mixer.Job;
 import com.stagecast.relay.mixer.Mixer;
 import com.stagecast.relay.mixer.Mixers;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Counters;
+import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.secure.SigningKey;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -115,6 +120,19 @@ public final class GuestBuild implements Build {
         @Override
         public Map<String, Long> counters() {
             return env.counters().snapshot();
+        }
+
+        @Override
+        public WebSockets openEdge(Host port, List<Host> onShards) {
+            GuestEnv onHub = new GuestEnv(port, env.counters());
+            List<Env> senders = onShards.stream()
+                    .<Env>map(each -> new GuestEnv(each, env.counters()))
+                    .toList();
+            return SimRoles.edge(
+                    context,
+                    (VoiceServer) role,
+                    new DtlsIdentity(),
+                    new Ports.Opened(onHub, onHub::run, onHub::close, senders));
         }
 
         @Override

@@ -1,13 +1,10 @@
 package com.stagecast.relay.drill.rig.sim;
 
-import com.stagecast.relay.edge.Edge;
-import com.stagecast.relay.edge.EdgeConfig;
+import com.stagecast.relay.drill.rig.sim.seam.Build;
 import com.stagecast.relay.edge.dtls.DtlsIdentity;
-import com.stagecast.relay.edge.ingest.Ledger;
 import com.stagecast.relay.edge.ingest.Ports;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
-import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
@@ -18,8 +15,6 @@ import com.stagecast.relay.sim.Stall;
 import com.stagecast.relay.sim.World;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -53,7 +48,7 @@ final class SimEdge {
     private final SimProcess udp;
     private final SimProcess http;
     private final SimLoop loop;
-    private final Edge edge;
+    private final Build.WebSockets webSockets;
     private final Set<SimSocket> clients = new LinkedHashSet<>();
     private final Map<Address, Integer> lastSequences = new HashMap<>();
     private @Nullable Machine webRtc;
@@ -66,20 +61,8 @@ final class SimEdge {
         udp = world.spawn(WebRtcPort.of(node.node().address()));
         loop = new SimLoop(http);
         List<Env> onShards = hub.branches().stream().<Env>map(Sender::new).toList();
-        Ports ports = _ -> new Ports.Opened(new Sender(hub), machine -> webRtc = machine, udp::kill, onShards);
-        EdgeConfig config = new EdgeConfig(node.node().address(), SimWeb::urlTextOf, null);
-        try {
-            edge = new Edge(
-                    node.context(),
-                    node.machine(VoiceServer.class),
-                    config,
-                    identity,
-                    ports,
-                    Ledger.Store.NONE,
-                    hub.counters());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        webSockets = node.openEdge(
+                identity, new Ports.Opened(new Sender(hub), machine -> webRtc = machine, udp::kill, onShards));
         udp.run(new Machine() {
             @Override
             public void onDatagram(Address from, Reader datagram) {
@@ -122,7 +105,7 @@ final class SimEdge {
             if (own.isOpen()) {
                 http.spend(DATAGRAMS_TO_ACCEPT * datagramCostNs);
                 hub.post(() -> hub.spend(DATAGRAMS_TO_SEAT * datagramCostNs));
-                ChannelHandler handler = edge.routes().openWebSocket(path, from.toSocketAddress());
+                ChannelHandler handler = (ChannelHandler) webSockets.open(path, from.toSocketAddress());
                 own.pipeline().addLast(new WebSocket13FrameEncoder(false), handler);
                 onOpen.run();
             }

@@ -21,7 +21,11 @@ import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.Usage;
 import com.stagecast.relay.drill.rig.UsageTotals;
 import com.stagecast.relay.drill.rig.sim.seam.Build;
+import com.stagecast.relay.drill.rig.sim.seam.Host;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.ingest.Ports;
 import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.mixer.Mixers;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
@@ -111,7 +115,7 @@ public final class SimNode {
     }
 
     /**
-     * What it runs from its next start. Such a node has no edge, and its role is out of {@link #machine}'s reach. Its replica group
+     * What it runs from its next start. Such a node's role is out of {@link #machine}'s reach. Its replica group
      * compares its members' whole states from now on.
      */
     public void setBuild(Build next) {
@@ -229,12 +233,29 @@ public final class SimNode {
                     secrets.clusterKey().secret(),
                     secrets.tokenKeys().get(),
                     servers.shards(),
-                    new LentThread(env, lent -> process.run(harness.machine(role(), lent)), process::kill),
+                    new LentThread(
+                            env,
+                            lent -> {
+                                machine = lent;
+                                process.run(harness.machine(role(), lent));
+                            },
+                            process::kill),
                     mixers::lend,
                     state -> new LentLog(opener(env, harness), state),
                     storage.lend(node.name(), numbers)));
         }
         setStalls(stallsOfThread);
+    }
+
+    Build.WebSockets openEdge(DtlsIdentity identity, Ports.Opened port) {
+        if (guest == null) {
+            return SimRoles.edge(context(), machine(VoiceServer.class), identity, port);
+        }
+        return guest.openEdge(
+                new LentThread(port.env(), port.start(), port.close()),
+                port.onShards().stream()
+                        .<Host>map(env -> new LentThread(env, port.start(), port.close()))
+                        .toList());
     }
 
     /** Gives a voice server an edge for the rest of its present life. */

@@ -7,9 +7,16 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.core.NodeContext;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.token.MixerTokens;
 import com.stagecast.relay.drill.rig.Servers;
+import com.stagecast.relay.drill.rig.sim.seam.Build;
+import com.stagecast.relay.edge.Edge;
+import com.stagecast.relay.edge.EdgeConfig;
+import com.stagecast.relay.edge.dtls.DtlsIdentity;
+import com.stagecast.relay.edge.ingest.Ledger;
+import com.stagecast.relay.edge.ingest.Ports;
 import com.stagecast.relay.media.bridge.Bridge;
 import com.stagecast.relay.media.broker.Broker;
 import com.stagecast.relay.media.voice.VoiceOptions;
@@ -18,6 +25,8 @@ import com.stagecast.relay.mixer.Job;
 import com.stagecast.relay.mixer.Mixer;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 
 /** Makes and calls the machines of a simulated node, whether a {@link SimNode} or a {@link GuestBuild} runs them. */
@@ -33,6 +42,27 @@ final class SimRoles {
             case DIRECTORY -> new RoomServer(context, opener);
             case RECORDER -> storage.start(context);
         };
+    }
+
+    static Build.WebSockets edge(NodeContext context, VoiceServer voice, DtlsIdentity identity, Ports.Opened port) {
+        EdgeConfig config = new EdgeConfig(context.self().address(), SimRoles::urlOf, null);
+        try {
+            Edge edge = new Edge(
+                    context,
+                    voice,
+                    config,
+                    identity,
+                    _ -> port,
+                    Ledger.Store.NONE,
+                    context.env().counters());
+            return (path, from) -> edge.routes().openWebSocket(path, from);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static String urlOf(Node server) {
+        return "http://" + server.name();
     }
 
     static Mixer mixer(NodeContext broker, Env env, Job job) {

@@ -35,10 +35,6 @@ final class SimWeb implements Web {
         fleet.openEdges(identity);
     }
 
-    static String urlTextOf(Node server) {
-        return "http://" + server.name();
-    }
-
     @Override
     public DtlsIdentity identity() {
         return identity;
@@ -46,7 +42,7 @@ final class SimWeb implements Web {
 
     @Override
     public URI urlOf(Node server) {
-        return URI.create(urlTextOf(server));
+        return URI.create(SimRoles.urlOf(server));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.rig.sim.seam;
 
 import java.io.ByteArrayOutputStream;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -49,6 +50,9 @@ public interface Build {
 
         Map<String, Long> counters();
 
+        /** Has a voice server take browsers. These are its WebRTC port, on the hub and on each shard. */
+        WebSockets openEdge(Host port, List<Host> onShards);
+
         /**
          * Calls a member of the registry, as over HTTP.
          *
@@ -56,6 +60,12 @@ public interface Build {
          * @param target the path and the query
          */
         void call(String requestId, String endpoint, String target, byte[] body, Consumer<Response> done);
+    }
+
+    /** An edge's side of browsers' connections. */
+    interface WebSockets {
+        /** Returns Netty's handler for a new one. */
+        Object open(String path, InetSocketAddress from);
     }
 
     /** The body is the API's JSON. */
