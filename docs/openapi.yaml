@@ -912,7 +912,7 @@ components:
             bytes: { type: integer }
             whole: { type: boolean, description: Whether the next two are 0. }
             missing_frames: { type: integer, description: How many frames the speakers' sequence numbers show that it lacks. }
-            unwatched_ms: { type: integer, description: "For how long no recorder was getting the room, if something may have been said then." }
+            unwatched_ms: { type: integer, description: "For how long a broker may have aired frames that nobody has reported." }
         recorders: { type: array, items: { type: string } }
         awaited: { type: array, items: { type: string }, description: The recorders whose copies a provisional file lacks. }
         trouble: { type: string, description: "What is wrong with its recorders at this moment, or empty." }

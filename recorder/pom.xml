@@ -19,6 +19,10 @@
       <artifactId>relay-edge</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.stagecast</groupId>
+      <artifactId>relay-mixer</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

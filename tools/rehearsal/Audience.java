@@ -3,12 +3,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.listen.ListenerStats;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
-import java.security.MessageDigest;
 import java.security.Signature;
 import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
@@ -16,18 +14,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 
 /**
- * The rehearsal's listeners. Its arguments are a cluster's folder, a room, and a file that gets the MD5 of each packet
- * that anybody hears. Each line of input is a number of listeners to add. It answers with how many hear now; then,
+ * The rehearsal's listeners. Its arguments are a cluster's folder and a room.
+ * Each line of input is a number of listeners to add. It answers with how many hear now; then,
  * since its last answer, the frames that they lost, their worst gap in ms, and the longest in ms that this process
  * stood still; and last, how many frames have ever come twice or out of order, and the Unix time in ms of the last.
  */
@@ -41,7 +36,6 @@ public final class Audience {
     private final AtomicLong worstStallMs = new AtomicLong();
     private final AtomicLong repeats = new AtomicLong();
     private final AtomicLong heardAtMs = new AtomicLong();
-    private final Set<ByteBuffer> packets = ConcurrentHashMap.newKeySet();
     private long lostBefore;
 
     void main(String[] args) throws Exception {
@@ -53,7 +47,6 @@ public final class Audience {
                 join(url, token(key, "fan-" + fans.size(), args[1]));
                 Thread.sleep(5);
             }
-            listPackets(Path.of(args[2]));
             report();
         }
     }
@@ -67,19 +60,9 @@ public final class Audience {
                 repeats.incrementAndGet();
             }
             heardAtMs.set(System.currentTimeMillis());
-            packets.add(ByteBuffer.wrap(frame.payload()));
             long beforeNs = heardNs.getAndSet(System.nanoTime());
             worstGapNs.accumulateAndGet(beforeNs == 0 ? 0 : heardNs.get() - beforeNs, Math::max);
         }));
-    }
-
-    private void listPackets(Path file) throws Exception {
-        MessageDigest md5 = MessageDigest.getInstance("MD5");
-        Files.write(
-                file,
-                packets.stream()
-                        .map(packet -> HexFormat.of().formatHex(md5.digest(packet.array())))
-                        .toList());
     }
 
     private void report() {

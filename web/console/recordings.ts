@@ -15,7 +15,7 @@ function state({ state, file, awaited, trouble }: Recording): HTMLElement {
   if (file.whole) return toned("good", "whole");
   const causes = [
     file.missing_frames > 0 && `lacks ${count(file.missing_frames, "frame")}`,
-    file.unwatched_ms > 0 && `no recorder for ${Math.ceil(file.unwatched_ms / 1000)} s`,
+    file.unwatched_ms > 0 && `unconfirmed for ${Math.ceil(file.unwatched_ms / 1000)} s`,
     awaited.length > 0 && `waits for ${awaited.join(", ")}`,
   ];
   return toned("warn", `not whole: ${causes.filter(Boolean).join("; ")}`);

@@ -1,7 +1,7 @@
 package com.stagecast.relay.mixer;
 
 /** Turns a sum of voices down just where it would clip. It looks ahead only within the block, so it adds no delay. */
-final class Limiter {
+public final class Limiter {
     /** 4 dB under full scale, since a decoded peak can be higher than the one that was encoded. */
     static final float CEILING = 0.63f * Short.MAX_VALUE;
 
@@ -14,7 +14,7 @@ final class Limiter {
     private float gain = 1;
     private float lastSample;
 
-    void limit(float[] sum, short[] into) {
+    public void limit(float[] sum, short[] into) {
         float ahead = 1;
         for (int i = Mix.BLOCK - 1; i >= 0; i--) {
             // The codec keeps only the energy of a steep edge or a high note, so it can overshoot by the whole step.

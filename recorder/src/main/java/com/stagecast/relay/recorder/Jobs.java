@@ -32,8 +32,11 @@ import org.jspecify.annotations.Nullable;
  * so a recording that a restored registry has lost is handed in like any other.
  */
 final class Jobs {
-    /** Frames are still on their way at the stop, and the feed must be seen alive well past it. */
+    /** Frames are still on their way at the stop, and a broker that is cut off airs for a lease more. */
     private static final long RUN_ON_NS = 1500 * Timing.MS;
+
+    /** By then the witnesses for a lost broker have reported. */
+    private static final long LONGEST_RUN_ON_NS = 3500 * Timing.MS;
     /** Each may hold 8 MiB of a file. */
     private static final int ERRANDS_AT_ONCE = 8;
     /** Well within what the registry takes from one link. */
@@ -87,7 +90,7 @@ final class Jobs {
         boolean isUnfiled;
 
         boolean isBusy;
-        long runsUntilNs = Long.MAX_VALUE;
+        long stoppedNs = Long.MAX_VALUE;
         long retryAtNs;
         long repeatAtNs;
 
@@ -188,9 +191,9 @@ final class Jobs {
     }
 
     private void record(Job job) {
-        job.runsUntilNs =
-                job.recording.isStopped() ? Math.min(job.runsUntilNs, env.nowNs() + RUN_ON_NS) : Long.MAX_VALUE;
-        if (env.nowNs() >= job.runsUntilNs) {
+        job.stoppedNs = job.recording.isStopped() ? Math.min(job.stoppedNs, env.nowNs()) : Long.MAX_VALUE;
+        long runOnNs = job.tape == null || job.tape.hasBothEnds() ? RUN_ON_NS : LONGEST_RUN_ON_NS;
+        if (env.nowNs() - runOnNs >= job.stoppedNs) {
             stopTape(job);
             job.step = Step.SHIPPING;
             job.end = spool.end();

@@ -31,15 +31,6 @@ final class SeenFrames {
         return false;
     }
 
-    boolean hasAnyOf(long grant) {
-        for (int i = runs.size() - 1; i >= 0; i--) {
-            if (runs.get(i).grant == grant) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     void add(long grant, long sequence) {
         for (int i = runs.size() - 1; i >= 0; i--) {
             Run run = runs.get(i);

@@ -23,7 +23,7 @@ final class TapeClock {
         id = env.random().nextLong();
         this.env = env;
         this.cluster = cluster;
-        offsetMs = cluster.nowMs() - env.nowNs() / Timing.MS;
+        offsetMs = cluster.checkedWallMs() - env.nowNs() / Timing.MS;
     }
 
     long nowMs() {
@@ -46,7 +46,7 @@ final class TapeClock {
     /** Says whether the cluster's clock has just leapt ahead. */
     boolean look() {
         long beforeMs = aheadMs;
-        aheadMs = cluster.nowMs() - nowMs();
+        aheadMs = cluster.checkedWallMs() - nowMs();
         steppedAtMs = Math.abs(aheadMs - beforeMs) > STEP_MS ? nowMs() : steppedAtMs;
         return aheadMs - beforeMs > STEP_MS;
     }

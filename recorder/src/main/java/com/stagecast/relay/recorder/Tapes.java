@@ -1,30 +1,27 @@
 package com.stagecast.relay.recorder;
 
-import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
-import com.stagecast.relay.media.stream.Account;
+import com.stagecast.relay.media.recording.AirReport;
+import com.stagecast.relay.media.recording.RecordingSink;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.Complaint;
+import com.stagecast.relay.media.stream.Forms;
 import com.stagecast.relay.media.stream.FrameSink;
-import com.stagecast.relay.media.stream.Testimony;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
-import com.stagecast.relay.recorder.piece.Note;
 import com.stagecast.relay.recorder.spool.Spool;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /** The {@link Tape}s that are running, and the feeds of their rooms. A room has two for a moment if it is stopped and started again. */
-final class Tapes implements FrameSink, Testimony {
+final class Tapes implements FrameSink, RecordingSink {
     private static final long LOOK_EVERY_NS = 100 * Timing.MS;
     /** Longer than it takes to replace a broker. */
     private static final long UNFED_AFTER_NS = 3 * Timing.SECOND;
@@ -34,7 +31,7 @@ final class Tapes implements FrameSink, Testimony {
     private final Spool spool;
     private final CellFeed feed;
     private final Long2ObjectMap<List<Tape>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
-    private List<Lane> lanesOfBridges = List.of();
+
     private long fedAtNs;
     private long lookAtNs;
 
@@ -46,10 +43,6 @@ final class Tapes implements FrameSink, Testimony {
         mesh.feed().watch(change -> {
             if (change.entry() instanceof Room room) {
                 tapesOf(room.id()).forEach(tape -> tape.onRoom(room));
-            } else if (change.touchesNodes()) {
-                lanesOfBridges = mesh.catalog().nodes(Role.BRIDGE).stream()
-                        .map(Node::lane)
-                        .toList();
             }
         });
     }
@@ -58,7 +51,7 @@ final class Tapes implements FrameSink, Testimony {
         if (byRoom.putIfAbsent(room.id(), new ArrayList<>()) == null) {
             feed.want(room.id());
         }
-        Tape tape = new Tape(spool, mesh.catalog(), new TapeClock(env, mesh.clock()), recording, room);
+        Tape tape = new Tape(spool, new TapeClock(env, mesh.clock()), recording, room);
         tapesOf(room.id()).add(tape);
         return tape;
     }
@@ -93,7 +86,7 @@ final class Tapes implements FrameSink, Testimony {
         List<Tape> tapes = tapesOf(room);
         for (int i = 0; i < tapes.size(); i++) {
             tapes.get(i).usualAgeNs = env.nowNs() - frame.captureNs();
-            tapes.get(i).onFrame(frame);
+            tapes.get(i).onFrame(frame, true);
             Complaint complaint = tapes.get(i).complaintOf(frame, env.nowNs());
             if (complaint != null) {
                 feed.complain(complaint);
@@ -107,13 +100,13 @@ final class Tapes implements FrameSink, Testimony {
             if (!isDated) {
                 frame.shiftCapture(env.nowNs() - tape.usualAgeNs - frame.captureNs(), env.nowNs());
             }
-            tape.onFrame(frame);
+            tape.onFrame(frame, true);
         }
     }
 
     @Override
-    public void onLastFrame(long room, FrameBuffer frame) {
-        tapesOf(room).forEach(tape -> tape.onLastFrame(frame));
+    public void onRecordedFrame(long room, FrameBuffer frame) {
+        tapesOf(room).forEach(tape -> tape.onFrame(frame, false));
     }
 
     @Override
@@ -122,13 +115,23 @@ final class Tapes implements FrameSink, Testimony {
     }
 
     @Override
-    public void onAccount(long room, Account account) {
-        tapesOf(room).forEach(tape -> tape.watches.onAccount(account));
+    public void onReport(long room, AirReport report, Link sender) {
+        tapesOf(room).forEach(tape -> tape.onReport(report));
     }
 
     @Override
-    public Testimony testimony() {
+    public RecordingSink recordings() {
         return this;
+    }
+
+    @Override
+    public int forms(long room) {
+        return Forms.TRACKS;
+    }
+
+    @Override
+    public boolean takesTracks() {
+        return true;
     }
 
     @Override
@@ -145,13 +148,9 @@ final class Tapes implements FrameSink, Testimony {
         if (room != null) {
             tape.onRoom(room);
         }
-        tape.watches.look(tape.clock);
+
         for (Lane lane : Lane.values()) {
             fedAtNs = feed.isAlive(tape.room, lane) ? env.nowNs() : fedAtNs;
-            Link bridge = feed.feederOf(tape.room, lane);
-            if (bridge != null) {
-                tape.onFed(new Note.Bridge(lane, bridge.node(), Collections.frequency(lanesOfBridges, lane)));
-            }
         }
     }
 

@@ -48,8 +48,7 @@ public enum Topic implements Tagged {
     RECORDING(21),
     /** Changes in the rooms' counts of listeners, from a directory to the registry. */
     COUNTS(22),
-    /** For how long a bridge has passed on no frame of some recorded rooms, which a broker asks that has taken them over. */
-    LULLS(23),
+
     /** Stages that need a mix and have none, each as its id and whether that is for want of a place, from their broker to the registry. */
     UNMIXED(24),
     /** In which regions a room's people are, from its broker in lane A to the registry's leader. */

@@ -5,12 +5,14 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimStorage;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
 import com.stagecast.relay.recorder.ogg.OpusReader;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.sim.SimProcess;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -36,31 +39,62 @@ final class FileJudge {
     private static final int LONGEST_FILLING_BYTES = 3;
 
     private final Sources.Holder holder;
+    private final Script script;
     private final long epochMs;
-    private final NavigableSet<Long> heard = new TreeSet<>();
+
+    /** For each voice of a stage, and otherwise only for the first. */
+    private final List<NavigableSet<Long>> heard = List.of(new TreeSet<>(), new TreeSet<>());
+
     private final List<String> violations = new ArrayList<>();
     private long deliveries;
+
+    /** A file must have what was said from the answer to its start until the call to stop it, and nothing from after the answer to that. */
+    private long startAnsweredMs;
+
+    private long stopCalledMs = Long.MAX_VALUE;
+    private long stopAnsweredMs = Long.MAX_VALUE;
     /** On a slow link a successor begins before the holder has stopped. Listeners hear them in turn, and so does the file. */
     private long overlapMs;
     /** The most frames that one listener has heard twice in that way. */
     private long repeats;
 
-    FileJudge(SimCluster cluster, String room, Sources.Holder holder) {
+    FileJudge(SimCluster cluster, String room, Sources.Holder holder, Script script) {
         this.holder = holder;
+        this.script = script;
         epochMs = cluster.wallMs() - cluster.world().nowNs() / Timing.MS;
         for (int i = 0; i < LISTENERS; i++) {
             SimProcess phone = cluster.client();
             String token = cluster.token("fan-" + i, room, Claims.Access.LISTENER);
+            boolean takesTracks = i % 2 == 1;
             phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, new ListenerEvents() {
                 private long lastNs;
                 private long ownRepeats;
+                private final Script.Reading reading = script.newReading();
+
+                @Override
+                public boolean wantsVoices() {
+                    return takesTracks;
+                }
+
+                @Override
+                public void onVoice(Voice voice, Frame frame) {
+                    heard.get(voice.participant().equals(Sources.name(0)) ? 0 : 1)
+                            .add(capturedNs(frame) / Timing.MS);
+                    deliveries++;
+                }
+
+                private long capturedNs(Frame frame) {
+                    return frame.captureNs() - phone.nowNs() + cluster.world().nowNs();
+                }
 
                 @Override
                 public void onFrame(Frame frame) {
-                    long capturedNs =
-                            frame.captureNs() - phone.nowNs() + cluster.world().nowNs();
+                    long capturedNs = capturedNs(frame);
                     if (frame.payload().length > LONGEST_FILLING_BYTES) {
-                        heard.add(saidAtMs(frame.payload(), capturedNs / Timing.MS));
+                        long saidMs = saidAtMs(frame.payload(), capturedNs / Timing.MS);
+                        reading.of(frame)
+                                .voices()
+                                .forEach(voice -> heard.get(voice).add(saidMs));
                     }
                     if (holder == Sources.Holder.APP && frame.startsTake()) {
                         long twiceMs = Math.max(0, (lastNs - capturedNs) / Timing.MS + FRAME_MS);
@@ -79,7 +113,20 @@ final class FileJudge {
         return deliveries;
     }
 
-    List<String> judge(RecordingInfo info, SimStorage storage, boolean stoppedBeforeTheEnd) {
+    void onStartAnswered(long atMs) {
+        startAnsweredMs = atMs;
+    }
+
+    void onStopCalled(long atMs) {
+        stopCalledMs = atMs;
+    }
+
+    void onStopAnswered(long atMs) {
+        stopAnsweredMs = atMs;
+    }
+
+    /** @param hadOneFault false if several may have cost the file its proof, or its timing */
+    List<String> judge(RecordingInfo info, SimStorage storage, boolean hadOneFault) {
         if (info.state() != RecordingInfo.State.FINISHED) {
             return List.of("it has no final file");
         }
@@ -88,20 +135,29 @@ final class FileJudge {
                     Objects.requireNonNull(storage.objects().get(info.file().index())));
             long startMs = info.startedAtMs() - epochMs;
             long stopMs = info.stoppedAtMs() - epochMs;
-            NavigableMap<Long, Long> places = read(
-                    Objects.requireNonNull(storage.objects().get(info.file().audio())), startMs);
-            if (stoppedBeforeTheEnd) {
-                heard.tailSet(stopMs - FRAME_MS).clear();
+            List<NavigableMap<Long, Long>> places = read(
+                    Objects.requireNonNull(storage.objects().get(info.file().audio())), startMs, hadOneFault);
+            for (NavigableSet<Long> ofVoice : heard) {
+                ofVoice.headSet(startAnsweredMs + slackMs()).clear();
+                ofVoice.tailSet(stopCalledMs - FRAME_MS - (hadOneFault ? 0 : Timing.MAX_AGE_NS / Timing.MS))
+                        .clear();
             }
-            judgeGaps(index, places.navigableKeySet(), startMs);
-            judgeTimes(places, startMs + info.file().durationMs(), stopMs);
+            judgeGaps(index, places, startMs, hadOneFault);
+            if (hadOneFault) {
+                judgeTimes(places.getFirst(), startMs + info.file().durationMs(), stopMs);
+            }
+            if (!places.getFirst().isEmpty() && places.getFirst().lastKey() - PLACE_WITHIN_MS > stopAnsweredMs) {
+                violations.add("it has speech from " + (places.getFirst().lastKey() - stopAnsweredMs)
+                        + " ms after the stop was answered");
+            }
             return violations;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private void judgeGaps(RecordingIndex index, NavigableSet<Long> kept, long startMs) {
+    private void judgeGaps(
+            RecordingIndex index, List<NavigableMap<Long, Long>> places, long startMs, boolean hadOneFault) {
         List<RecordingIndex.Span> gaps = Stream.concat(
                         index.missing().stream().map(hole -> new RecordingIndex.Span(hole.startMs(), hole.endMs())),
                         index.unwatched().stream())
@@ -110,11 +166,16 @@ final class FileJudge {
         if (index.file().whole() != gaps.isEmpty()) {
             violations.add("whole is %s, though %s".formatted(index.file().whole(), said));
         }
-        long slackMs = holder.isStage() ? 3 * FRAME_MS : 0;
-        List<Long> lacking = heard.stream()
-                .filter(atMs -> kept.subSet(atMs - slackMs, atMs + slackMs + 1).isEmpty())
+        List<Long> lacking = IntStream.range(0, heard.size())
+                .boxed()
+                .flatMap(voice -> heard.get(voice).stream()
+                        .filter(atMs -> places.get(voice)
+                                .subMap(atMs - slackMs(), atMs + slackMs() + 1)
+                                .isEmpty()))
                 .map(atMs -> atMs - startMs)
+                .sorted()
                 .toList();
+        NavigableSet<Long> kept = places.getFirst().navigableKeySet();
         List<Long> hidden = lacking.stream()
                 .filter(atMs -> gaps.stream().noneMatch(gap -> isNear(gap, atMs)))
                 .toList();
@@ -122,9 +183,10 @@ final class FileJudge {
             violations.add("it lacks what was heard from %d to %d ms, and %s"
                     .formatted(hidden.getFirst(), hidden.getLast(), said));
         }
-        if (!gaps.stream()
-                .allMatch(
-                        gap -> lacking.stream().anyMatch(atMs -> isNear(gap, atMs)) || breaksOff(kept, gap, startMs))) {
+        if (hadOneFault
+                && !gaps.stream()
+                        .allMatch(gap -> lacking.stream().anyMatch(atMs -> isNear(gap, atMs))
+                                || breaksOff(kept, gap, startMs))) {
             violations.add("nothing is lacking where " + said);
         }
     }
@@ -136,6 +198,10 @@ final class FileJudge {
                     long nextMs = Objects.requireNonNullElse(kept.higher(atMs), atMs);
                     return nextMs - atMs >= 2 * FRAME_MS && nextMs - atMs < 500;
                 });
+    }
+
+    private long slackMs() {
+        return holder.isStage() ? 3 * FRAME_MS : 0;
     }
 
     private static boolean isNear(RecordingIndex.Span gap, long atMs) {
@@ -150,28 +216,35 @@ final class FileJudge {
         if (offMs > PLACE_WITHIN_MS + overlapMs) {
             violations.add("a packet is " + offMs + " ms from its place");
         }
-        long lastMs = Math.max(
-                heard.isEmpty() ? 0 : heard.last(), holder.isStage() || places.isEmpty() ? 0 : places.lastKey());
-        long overMs = endMs - Math.max(stopMs, lastMs + FRAME_MS);
+        // If a broker is lost as a room ends, the file has what that may have aired under its lease.
+        long keptMs = places.isEmpty()
+                ? 0
+                : Math.min(
+                        places.lastKey(),
+                        holder.isStage() ? stopMs + Timing.BROKER_LEASE_NS / Timing.MS : Long.MAX_VALUE);
+        long lastMs = Math.max(heard.getFirst().isEmpty() ? 0 : heard.getFirst().last(), keptMs);
+        long overMs = endMs - Math.max(stopAnsweredMs == Long.MAX_VALUE ? stopMs : stopAnsweredMs, lastMs + FRAME_MS);
         if (endMs < stopMs - FRAME_MS || overMs > PLACE_WITHIN_MS + overlapMs) {
             violations.add("it ends " + overMs + " ms after the show");
         }
     }
 
-    /** The place of each packet, by when it was said. */
-    private NavigableMap<Long, Long> read(byte[] audio, long startMs) throws IOException {
-        NavigableMap<Long, Long> places = new TreeMap<>();
+    /** For each voice, the place of each packet that has it, by when it was said. */
+    private List<NavigableMap<Long, Long>> read(byte[] audio, long startMs, boolean hadOneFault) throws IOException {
+        List<NavigableMap<Long, Long>> places = List.of(new TreeMap<>(), new TreeMap<>());
+        Script.Reading reading = script.newReading();
         OpusReader file = new OpusReader(new ByteArrayInputStream(audio));
         int misplaced = 0;
         for (OpusReader.Packet packet = file.next(); packet != null; packet = file.next()) {
             if (packet.bytes().length > LONGEST_FILLING_BYTES) {
                 long placeMs = startMs + packet.startUs() / 1000;
                 long saidMs = saidAtMs(packet.bytes(), placeMs);
-                misplaced += places.ceilingKey(saidMs) == null ? 0 : 1;
-                places.put(saidMs, placeMs);
+                misplaced += places.getFirst().ceilingKey(saidMs) == null ? 0 : 1;
+                Frame frame = new Frame(1, 1, false, 0, packet.durationUs(), 0, Lane.A, 0, packet.bytes());
+                reading.of(frame).voices().forEach(voice -> places.get(voice).put(saidMs, placeMs));
             }
         }
-        if (misplaced > repeats) {
+        if (hadOneFault && misplaced > repeats) {
             violations.add(misplaced + " packets are there twice or out of order");
         }
         return places;

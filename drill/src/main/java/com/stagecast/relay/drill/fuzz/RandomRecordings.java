@@ -6,6 +6,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.drill.rig.sim.SimStorage;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.wire.Role;
@@ -15,11 +16,12 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A seed's short recorded shows on three hosts. Each has one fault, of a host or of one process, which may also come at its start or its
- * end. A {@link FileJudge} holds each file against what was heard.
+ * A seed's short recorded shows on three hosts. The first have one fault each, of a host or of one process, which may also come at the start or the
+ * end. The last have several, and need only own up to what they lack.  A {@link FileJudge} holds each file against what was heard.
  */
 public final class RandomRecordings {
-    private static final int SHOWS = 3;
+    private static final int SHOWS_WITH_ONE_FAULT = 3;
+    private static final int SHOWS = 5;
     private static final int STEPS = 4;
 
     /** Time for the longest fault to end, and for a lane with no spare to get its broker back. */
@@ -59,19 +61,31 @@ public final class RandomRecordings {
     private SeedRun play() {
         runFor(2);
         for (int i = 0; i < SHOWS; i++) {
-            show("show-" + i);
+            show("show-" + i, i < SHOWS_WITH_ONE_FAULT ? 1 : dice.whole(2, 5));
         }
         return new SeedRun(seed, violations, Map.of(Key.DELIVERIES, deliveries), SHOWS, handoffs);
     }
 
-    private void show(String room) {
-        double faultAfterS = dice.between(0, 8);
-        String fault = dice.chance(0.6) ? harmHost(faultAfterS) : harmProcess(faultAfterS);
+    private void show(String room, int faultCount) {
+        List<String> faults = new ArrayList<>();
+        for (int i = 0; i < faultCount; i++) {
+            double afterS = dice.between(0, 8);
+            String fault =
+                    dice.chance(faultCount == 1 ? 0.6 : 0.4) ? harmHost(afterS) : harmProcess(afterS, faultCount > 1);
+            faults.add(fault + " after " + Dice.text(afterS - 1) + " s");
+        }
         runFor(1);
-        cluster.ok(new Write.CreateRoom(room).withRecording(true));
+        boolean startsLater = seed % 3 == 0;
+        cluster.ok(new Write.CreateRoom(room).withRecording(!startsLater));
         Sources sources = new Sources(cluster, hosts, room, holder);
-        FileJudge judge = new FileJudge(cluster, room, holder);
+        FileJudge judge = new FileJudge(cluster, room, holder, sources.script);
+
         sources.start(dice);
+        if (startsLater) {
+            runFor(dice.between(0.1, 1.5));
+            cluster.ok(new Write.StartRecording(room));
+            judge.onStartAnswered(nowMs());
+        }
         for (int i = 1; i <= STEPS; i++) {
             runFor(dice.between(0.5, 2));
             if (holder != Sources.Holder.APP || dice.chance(0.3)) {
@@ -84,9 +98,10 @@ public final class RandomRecordings {
             }
         }
         runFor(dice.between(0.1, 1));
-        boolean stopsFirst = dice.chance(0.3);
-        if (stopsFirst) {
+        if (dice.chance(0.3)) {
+            judge.onStopCalled(nowMs());
             cluster.ok(new Write.StopRecording(room));
+            judge.onStopAnswered(nowMs());
             runFor(2);
         }
         cluster.ok(new Write.EndRoom(room));
@@ -94,9 +109,13 @@ public final class RandomRecordings {
         runFor(SETTLE_S);
         RecordingInfo info =
                 cluster.ok(new Read.ListRecordings(room, 0, 1)).recordings().getFirst();
-        String when = "%s of %s, %s after %s s: ".formatted(room, holder, fault, Dice.text(faultAfterS - 1));
-        judge.judge(info, storage, stopsFirst).forEach(violation -> violations.add(when + violation));
+        String when = "%s of %s, %s: ".formatted(room, holder, String.join(", ", faults));
+        judge.judge(info, storage, faultCount == 1).forEach(violation -> violations.add(when + violation));
         deliveries += judge.deliveries();
+    }
+
+    private long nowMs() {
+        return cluster.world().nowNs() / Timing.MS;
     }
 
     private String harmHost(double afterS) {
@@ -106,9 +125,11 @@ public final class RandomRecordings {
         return fault.toString();
     }
 
-    private String harmProcess(double afterS) {
-        Role role = Role.valueOf(dice.oneOf("BROKER", "BRIDGE"));
-        Node node = cluster.nodes(role).get(dice.whole(0, 1)).node();
+    private String harmProcess(double afterS, boolean ofAnyRole) {
+        Role role = Role.valueOf(
+                ofAnyRole ? dice.oneOf("BROKER", "BROKER", "BRIDGE", "RECORDER") : dice.oneOf("BROKER", "BRIDGE"));
+        List<SimNode> running = cluster.nodes(role);
+        Node node = running.get(dice.whole(0, 1)).node();
         boolean kills = dice.chance(0.5);
         double forS = dice.anySize(0.2, 8);
         if (kills) {

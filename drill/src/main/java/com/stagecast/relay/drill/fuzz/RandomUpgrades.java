@@ -153,7 +153,7 @@ public final class RandomUpgrades {
         openStage();
         cluster.ok(new Write.CreateRoom(RECORDED).withRecording(true));
         Sources recorded = new Sources(cluster, _ -> cluster.client(), RECORDED, Sources.Holder.APP);
-        FileJudge file = new FileJudge(cluster, RECORDED, Sources.Holder.APP);
+        FileJudge file = new FileJudge(cluster, RECORDED, Sources.Holder.APP, recorded.script);
         recorded.start(dice);
         runFor(3);
         ears.forEach(Ear::tally);
@@ -176,7 +176,7 @@ public final class RandomUpgrades {
         cluster.world().runFor(FILE_WITHIN_NS);
         RecordingInfo info =
                 cluster.ok(new Read.ListRecordings(RECORDED, 0, 1)).recordings().getFirst();
-        file.judge(info, storage, false).forEach(violation -> violations.add("the recording: " + violation));
+        file.judge(info, storage, true).forEach(violation -> violations.add("the recording: " + violation));
         if (!info.file().whole()) {
             violations.add("the recording is not whole");
         }

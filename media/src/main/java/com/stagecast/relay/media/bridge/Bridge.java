@@ -10,14 +10,13 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.door.DeadCells;
+import com.stagecast.relay.media.recording.RecordingSink;
 import com.stagecast.relay.media.roll.RollCall;
 import com.stagecast.relay.media.stream.Bookmarks;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.media.stream.Subscriber;
-import com.stagecast.relay.media.stream.Testifier;
-import com.stagecast.relay.media.stream.Testimony;
 import com.stagecast.relay.media.vote.Teller;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -54,8 +53,7 @@ public final class Bridge implements Machine, FrameSink {
     private final Mesh mesh;
     private final Subscriber brokers;
     private final Publisher voiceServers;
-    private final Testifier recorders;
-    private final Lulls lulls;
+    private final BridgeRecordings recordings;
     private final Teller teller;
     private final RollCall rollCall;
     private final DeadCells.Reporter deadCells;
@@ -85,13 +83,12 @@ public final class Bridge implements Machine, FrameSink {
                 this::onDemand);
         voiceServers.onComplaints(brokers::complain);
         voiceServers.onNewForm(brokers::askAgain);
-        recorders = new Testifier(env, voiceServers::subscribers);
-        lulls = new Lulls(env);
+        recordings = new BridgeRecordings(env, mesh, self, voiceServers);
         teller = new Teller(env, mesh, self);
         rollCall = new RollCall(env);
         deadCells = new DeadCells.Reporter(env, mesh);
         mesh.on(Topic.ROLL, rollCall::onAnswer);
-        mesh.on(Topic.LULLS, lulls::onQuestion);
+
         mesh.on(Topic.FENCE, teller::onMessage);
         mesh.on(Topic.DIRECTORY, this::onMissing);
         mesh.on(Topic.STREAM, (from, message) -> {
@@ -121,17 +118,17 @@ public final class Bridge implements Machine, FrameSink {
         if (env.nowNs() >= censusAtNs) { // the mesh's pings bring a tick often enough
             censusAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             takeCensus();
-            lulls.forgetOld();
+            recordings.onRollCall();
         }
-        recorders.flush();
+        recordings.onTick();
         long audioNs = Math.min(brokers.onTick(), voiceServers.onTick()); // the first may pass frames to the second
         long callsNs = Math.min(rollCall.onTick(), deadCells.onTick());
         return Math.min(Math.min(audioNs, callsNs), Math.min(teller.onTick(), mesh.onTick()));
     }
 
     @Override
-    public Testimony testimony() {
-        return recorders;
+    public RecordingSink recordings() {
+        return recordings;
     }
 
     @Override
@@ -164,8 +161,8 @@ public final class Bridge implements Machine, FrameSink {
         newest.brokerEpoch = frame.brokerEpoch();
         if (!Track.is(frame.grant())) {
             newest.grant = frame.grant();
-            lulls.onPassed(room);
         }
+        recordings.onPassed(frame);
         voiceServers.publish(room, frame, false);
     }
 

@@ -13,6 +13,7 @@ import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.door.DeadCells;
 import com.stagecast.relay.media.stream.Forms;
 import com.stagecast.relay.media.stream.Publisher;
+import com.stagecast.relay.media.stream.RecordingRelay;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
@@ -50,7 +51,7 @@ public final class Broker implements Machine {
     private final Witness witness;
     private final Filing filing;
     private final Publisher bridges;
-    private final Ledgers ledgers;
+    private final BrokerRecordings recordings;
     private final Flows flows;
     private final Stages stages;
     private final MixDemand mixes;
@@ -77,8 +78,8 @@ public final class Broker implements Machine {
         RoomSizes sizes = new RoomSizes(env, mesh);
         bridges = new Publisher(env, mesh, cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, lease::askedNs, sizes);
         Microphones microphones = new Microphones(env, mesh, filing, cells);
-        ledgers = new Ledgers(env, mesh, self, lease, microphones, bridges);
-        flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, ledgers);
+        recordings = new BrokerRecordings(env, mesh, self, lease, microphones, bridges);
+        flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, recordings);
         witness = new Witness(env, mesh.catalog(), airtime, holdover, microphones);
         mixes = new MixDemand(bridges, microphones);
         stages = new Stages(env, mesh.catalog(), microphones);
@@ -94,6 +95,7 @@ public final class Broker implements Machine {
                 bridges.homecoming(),
                 stages,
                 mixes,
+                recordings,
                 new Gate());
         census = new CensusTaker(mesh, airtime, microphones);
         detours = new Detours(mesh, self, microphones, bridges, mixes);
@@ -102,8 +104,8 @@ public final class Broker implements Machine {
         mesh.serve(speakers);
         DeadCells.judge(env, mesh);
         mesh.on(Topic.STREAM, (from, in) -> {
-            if (from.role() == Role.BROKER) {
-                ledgers.onOtherLanesWord(from, in);
+            if (from.role() == Role.BROKER || RecordingRelay.isReports(in)) {
+                RecordingRelay.read(from, in, env.nowNs(), recordings);
             } else {
                 bridges.onMessage(from, in);
             }
@@ -133,17 +135,18 @@ public final class Broker implements Machine {
     public long onTick() {
         witness.onTick();
         long askAtNs = holdover.onTick();
-        ledgers.onTick(env.nowNs());
+
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;
             speakers.collect();
             mixes.onRollCall();
             Surveyor.report(mesh, self);
             detours.onRollCall();
-            ledgers.testify(env.nowNs());
+            recordings.onRollCall();
             census.call(env.nowNs(), speakers.connections(), bridges::vouchForSpeaker);
         }
         detours.flush();
+        recordings.onTick();
         long nextNs = Math.min(Math.min(bridges.onTick(), lease.onTick()), Math.min(speakers.onTick(), mesh.onTick()));
         return Math.min(Math.min(askAtNs, nextNs), Math.min(flows.onTick(), filing.onTick(env.nowNs())));
     }
@@ -151,9 +154,10 @@ public final class Broker implements Machine {
     private boolean admit(long roomId, String speaker, FrameBuffer frame, long forVoice) {
         long now = env.nowNs();
         Room room = mesh.catalog().room(roomId);
-        Ledger ledger = forVoice == Uplinks.FOR_LISTENERS ? ledgers.of(roomId) : null;
+        // A stage is recorded from its tracks, and not from its mix.
+        RecordedRoom recorded = speaker.equals(Names.STAGE) ? null : recordings.of(roomId);
         if (room == null) {
-            return refuseAsFenced(ledger, speaker, frame);
+            return refuseAsFenced(recorded, speaker, frame);
         }
         Leeway.give(frame, Leeway.wantedNs(bridges.subscribers(roomId)), lease.askedNs());
         Tenures.Tenure tenure = tenures.admit(room, frame, now);
@@ -163,24 +167,19 @@ public final class Broker implements Machine {
         Stage.Voice voice = room.stage().voice(speaker);
         long mixedUnder = voice != null && voice.grant() == frame.grant() ? airtime.floorGrantFor(room, voice) : 0;
         if (mixedUnder == 0 && !airtime.admit(room, tenure.epoch, speaker, frame)) {
-            return refuseAsFenced(ledger, speaker, frame);
+            return refuseAsFenced(recorded, speaker, frame);
         }
         if (!lease.isHeld(now)) {
             return refuse("no_lease");
         }
         if (frame.isTooOld(now)) {
-            if (ledger != null && mixedUnder == 0) { // no later frame may show the loss
-                ledger.lastFrames.onAdmitted(speaker, frame.via(self.lane(), tenures.epochOf(room, tenure)));
-            }
             return refuse("too_old");
         }
         if (voice != null && mixedUnder != 0) {
             stages.toMixers(room, voice, mixedUnder, frame);
-            if (ledger != null && !voice.muted()) {
-                ledger.onVoice(frame, now);
-            }
-            if ((bridges.forms(roomId) & Forms.TRACKS) != 0 || !mixes.isMixed(room)) {
-                publishTrack(room, new TrackLabel(voice, mixedUnder), tenure, frame);
+
+            if (recorded != null || (bridges.forms(roomId) & Forms.TRACKS) != 0 || !mixes.isMixed(room)) {
+                publishTrack(room, new TrackLabel(voice, mixedUnder), tenure, frame, recorded);
             }
             return true;
         }
@@ -191,33 +190,37 @@ public final class Broker implements Machine {
             return true;
         }
         admitted.increment();
+        if (recorded != null) {
+            recorded.onAiring(speaker, frame);
+        }
         bridges.publish(
                 roomId,
                 frame.via(self.lane(), tenures.epochOf(room, tenure)).asMix(speaker.equals(Names.STAGE)),
                 !room.isMain());
-        if (ledger != null) {
-            ledger.onAired(speaker, frame);
-        }
         return true;
     }
 
     /** A track's frame is the stage's, so a hand-off cuts its life and a barrier waits for it as for any holder's. */
-    private void publishTrack(Room room, TrackLabel label, Tenures.Tenure tenure, FrameBuffer spoken) {
+    private void publishTrack(
+            Room room, TrackLabel label, Tenures.Tenure tenure, FrameBuffer spoken, @Nullable RecordedRoom recorded) {
         track.set(spoken).under(label.floorGrant()).setLeeway(spoken.leewayNs());
         if (airtime.admit(room, tenure.epoch, Names.STAGE, track)) {
             witness.onAdmitted(room.id(), track.silentAtNs());
             tenure.onAdmitted(track.silentAtNs());
             admitted.increment();
-            bridges.publish(
-                    room.id(),
-                    label.put(track, scratch).via(self.lane(), tenures.epochOf(room, tenure)),
-                    !room.isMain());
+            label.put(track, scratch);
+            if (recorded != null) {
+                recorded.onAiring(label.voice().participant(), track);
+            }
+            bridges.publish(room.id(), track.via(self.lane(), tenures.epochOf(room, tenure)), !room.isMain());
+        } else if (recorded != null) {
+            recorded.onRefused(label.voice().participant(), spoken);
         }
     }
 
-    private boolean refuseAsFenced(@Nullable Ledger ledger, String speaker, FrameBuffer frame) {
-        if (ledger != null) {
-            ledger.onFenced(speaker, frame);
+    private boolean refuseAsFenced(@Nullable RecordedRoom recorded, String speaker, FrameBuffer frame) {
+        if (recorded != null) {
+            recorded.onRefused(speaker, frame);
         }
         return refuse("fenced");
     }
@@ -280,8 +283,10 @@ public final class Broker implements Machine {
             Room room = Objects.requireNonNull(mesh.catalog().room(connection.microphone.room));
             Slot slot = Objects.requireNonNull(mesh.catalog().slot(room.slot(self.lane())));
             Stage.Voice voice = room.stage().voice(connection.microphone.speaker);
-            boolean isSteady =
-                    room.stage().isEmpty() || (voice != null && !mixes.isMixed(room) && ledgers.of(room.id()) == null);
+            RecordedRoom recorded = recordings.of(room.id());
+            boolean isSteady = room.stage().isEmpty()
+                    ? recorded == null || !recorded.isOpening()
+                    : voice != null && !mixes.isMixed(room) && recorded == null;
             if (holds(slot) && !room.moves().isUnderWay() && !room.notice().isGiven() && isSteady && !room.isMain()) {
                 Tenures.Tenure tenure = Objects.requireNonNull(tenures.admit(room, frame, env.nowNs()));
                 flows.open(connection.flow, room, voice, tenure, tenures.epochOf(room, tenure));

@@ -149,10 +149,6 @@ final class Connection {
         return aliveSinceNs <= ns;
     }
 
-    long aliveSinceNs() {
-        return aliveSinceNs;
-    }
-
     boolean isLate() {
         return saysLate || expiry.isLate();
     }

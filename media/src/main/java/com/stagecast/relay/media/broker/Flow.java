@@ -32,9 +32,6 @@ final class Flow {
     /** Whether {@link Triage} made the hole before the next frame. Asking for those would only bring the work back. */
     volatile boolean wasShed;
 
-    /** Until then, the {@link Ledger} knows enough of what is shed. */
-    volatile long shedIsKnownUntilNs = Long.MIN_VALUE;
-
     private final AtomicReference<State> state = new AtomicReference<>(State.CLOSED);
     private final Env env;
 
@@ -49,7 +46,8 @@ final class Flow {
     private Tenures.@Nullable Tenure tenure;
 
     private Link[] bridges = {};
-    private @Nullable LastFrames lastFrames;
+    private @Nullable RecordedRoom recorded;
+    private long recording;
     /** Only of a recorded room. */
     private @Nullable FrameBuffer newest;
 
@@ -100,8 +98,9 @@ final class Flow {
             Tenures.Tenure inTenure,
             long inEpoch,
             Link[] subscribers,
-            @Nullable LastFrames ifRecorded) {
-        lastFrames = ifRecorded;
+            @Nullable RecordedRoom ifRecorded) {
+        recorded = ifRecorded;
+        recording = ifRecorded == null ? 0 : ifRecorded.flag();
         grant = underGrant;
         label = ifVoice;
         tenure = inTenure;
@@ -160,7 +159,7 @@ final class Flow {
             bytes = 0;
         }
         if (newest != null) {
-            Objects.requireNonNull(lastFrames).onAdmitted(connection.microphone.speaker, newest);
+            Objects.requireNonNull(recorded).onAired(connection.microphone.speaker, newest);
             newest = null;
         }
     }
@@ -226,18 +225,19 @@ final class Flow {
                 if (label != null) {
                     label.put(frame, thread.scratch);
                 }
-                thread.send(room, frame, epoch, bridges, nowNs);
+                thread.send(room, frame.inRecording(recording), epoch, bridges, nowNs);
             }
         }
         return true;
     }
 
-    /** The hub files a checkpoint at each step of the sequence. */
+    /** The hub files a checkpoint at each step of the sequence, and a recording has a run for each take. */
     private boolean isRoutine(FrameBuffer frame, long nowNs) {
 
         return frame.grant() == grant
                 && frame.sequence() / Checkpoint.STEP == admitted.highest() / Checkpoint.STEP
-                && !frame.isTooOld(nowNs);
+                && !frame.isTooOld(nowNs)
+                && (recorded == null || !frame.startsTake());
     }
 
     private void onAdmitted(FrameBuffer frame) {
@@ -250,8 +250,10 @@ final class Flow {
         bytes += frame.payloadBytes();
         sounded = sounded || !frame.isSilent();
         hasForwarded = true;
-        if (lastFrames != null && frame.sequence() == admitted.highest()) {
-            newest = Objects.requireNonNullElseGet(newest, FrameBuffer::new).set(frame);
+        if (recorded != null && frame.sequence() == admitted.highest()) {
+            newest = Objects.requireNonNullElseGet(newest, FrameBuffer::new)
+                    .set(frame)
+                    .inRecording(recording);
         }
     }
 }

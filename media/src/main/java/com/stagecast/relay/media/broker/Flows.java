@@ -35,13 +35,11 @@ final class Flows {
     /** A hub that is behind must still get frames that are young enough to admit, or it would open no flow and stay behind. */
     private static final long LONGEST_WAIT_NS = 150 * Timing.MS;
 
-    private static final long TELL_OF_SHEDDING_EVERY_NS = 100 * Timing.MS;
-
     private final Env env;
     private final Catalog catalog;
     private final Lane lane;
     private final Publisher bridges;
-    private final Ledgers ledgers;
+    private final BrokerRecordings recordings;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<String, List<Flow>> byRoomName = new LinkedHashMap<>();
     private final Counter shed;
@@ -62,13 +60,13 @@ final class Flows {
     private record Shard(Forwarder forwarder, Mailbox mailbox) {}
 
     /** With one thread, the only forwarder shares the hub's. */
-    Flows(Env env, int threads, Mesh mesh, Lane lane, Lease lease, Publisher bridges, Ledgers ledgers) {
+    Flows(Env env, int threads, Mesh mesh, Lane lane, Lease lease, Publisher bridges, BrokerRecordings recordings) {
         this.env = env;
         this.mesh = mesh;
         this.catalog = mesh.catalog();
         this.lane = lane;
         this.bridges = bridges;
-        this.ledgers = ledgers;
+        this.recordings = recordings;
         shed = env.counters().dropped("broker_behind");
         malformed = env.counters().dropped("malformed");
         Triage triage = new Triage(env);
@@ -130,14 +128,14 @@ final class Flows {
             }
         }
         open.add(flow);
-        Ledger ledger = ledgers.of(room.id());
+
         flow.open(
                 voice == null ? room.floor().grant() : voice.grant(),
                 voice == null ? null : new TrackLabel(voice, room.floor().grant()),
                 tenure,
                 epoch,
                 bridges.subscribers(room.id()),
-                ledger == null || voice != null ? null : ledger.lastFrames);
+                voice != null ? null : recordings.of(room.id()));
     }
 
     /** For the hub's own sockets. */
@@ -190,14 +188,12 @@ final class Flows {
         private final Mailbox ofIdle;
         private final Mailbox ofHolders;
         private final Mailbox ofMainRooms;
-        private final Mailbox ofShedding;
 
         ToHub(Env thread, Supplier<Mailbox> mailboxes) {
             this.thread = thread;
             ofIdle = mailboxes.get();
             ofHolders = mailboxes.get();
             ofMainRooms = mailboxes.get();
-            ofShedding = mailboxes.get();
         }
 
         @Override
@@ -226,15 +222,6 @@ final class Flows {
         public void onHole(Connection connection, long first, long last) {
             if (ofHolders.size() < MOST_WAITING) {
                 ofHolders.send(() -> Uplinks.askAgain(env, connection, first, last));
-            }
-        }
-
-        @Override
-        public void onShed(Flow flow, Address from, long nowNs) {
-            flow.onShed(from, nowNs);
-            if (flow.patienceNs > Triage.WITHOUT_FLOOR_NS && nowNs >= flow.shedIsKnownUntilNs) {
-                flow.shedIsKnownUntilNs = nowNs + TELL_OF_SHEDDING_EVERY_NS;
-                ofShedding.offer(() -> ledgers.onShed(flow.connection.microphone.room, flow.shedIsKnownUntilNs));
             }
         }
 
@@ -271,7 +258,7 @@ final class Flows {
         private void drop(@Nullable Flow flow, Address from, long nowNs) {
             shed.increment();
             if (flow != null) {
-                onShed(flow, from, nowNs);
+                flow.onShed(from, nowNs);
             }
         }
     }

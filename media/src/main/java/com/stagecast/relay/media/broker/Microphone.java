@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One participant's voice in one room, across restarts of their application. One source is live at a time, and each
@@ -50,12 +49,8 @@ final class Microphone {
     /** Kept only for a voice. */
     final UsualAge usualAge = new UsualAge();
 
-    /** For {@link Earshot}: until then its sessions outlast their room. */
+    /** For {@link SourceWatch}: until then its sessions outlast their room. */
     long heardOutUntilNs = Long.MIN_VALUE;
-
-    /** For {@link Earshot}: the last connection that said goodbye while it was live. */
-    @Nullable
-    Connection lastToHangUp;
 
     // The CensusTaker's notes.
     int callsMissed = CensusTaker.FORGOTTEN_AFTER_CALLS;
@@ -119,10 +114,6 @@ final class Microphone {
         }
         hasConnected = true;
         connections.add(connection);
-    }
-
-    void onHangUp(Connection connection) {
-        lastToHangUp = isLive(connection) ? connection : lastToHangUp;
     }
 
     /** Its speaker is likely to connect soon. */

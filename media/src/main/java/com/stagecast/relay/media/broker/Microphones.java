@@ -101,7 +101,6 @@ final class Microphones {
 
     void forgetUnused() {
         forEach(each -> {
-            each.lastToHangUp = isUnused(each) ? null : each.lastToHangUp;
             if (isUnused(each) && each.hasConnected && holds(each)) {
                 absentHolders.put(each.room, each);
             } else if (isUnused(each)) {

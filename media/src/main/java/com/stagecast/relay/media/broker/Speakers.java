@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Caller;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.speak.LeftOff;
+import com.stagecast.relay.protocol.speak.Sent;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -43,6 +44,7 @@ final class Speakers implements Guests {
     private final Uplinks uplinks;
     private final Stages stages;
     private final MixDemand mixes;
+    private final BrokerRecordings recordings;
     private final LongTokens longTokens;
     private final Statuses statuses;
     private final Authentication authentication;
@@ -63,7 +65,9 @@ final class Speakers implements Guests {
             Homecoming homecoming,
             Stages stages,
             MixDemand mixes,
+            BrokerRecordings recordings,
             Uplinks.Gate gate) {
+        this.recordings = recordings;
         this.mixes = mixes;
         this.stages = stages;
         this.env = context.env();
@@ -138,18 +142,26 @@ final class Speakers implements Guests {
             case CLOCK -> onClock(connection, from, in, now);
             case PING -> {
                 boolean didHear = connection.hears;
-                connection.onPing(SpeakMessage.Ping.read(in), now);
+                SpeakMessage.Ping ping = SpeakMessage.Ping.read(in);
+                connection.onPing(ping, now);
                 if (connection.hears && !didHear) {
                     flows.close(connection.microphone.room); // it may be a mixer, to which only the hub passes frames
                     mixes.onRisen(connection.microphone.room);
                 }
                 statuses.claim(connection, from);
+                if (ping.offer() != null) {
+                    recordings.onWord(
+                            connection,
+                            ping.sent(),
+                            false,
+                            connection.clock.earliestLocalNs(ping.offer().captureUs(), now));
+                }
             }
             case VOICE -> uplinks.onMixFor(in.varint(), connection, in, now);
             case STUCK -> onComplaint(new Complaint(connection.microphone.room, Mark.read(in), true));
             case TOKEN -> {} // a piece that was asked for twice
             case GOODBYE -> {
-                connection.microphone.onHangUp(connection);
+                recordings.onWord(connection, Sent.read(in), true, now);
                 disconnect(connection);
             }
             case LEFT_OFF -> {

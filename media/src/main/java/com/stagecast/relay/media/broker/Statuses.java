@@ -23,7 +23,6 @@ import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Collection;
 import java.util.List;
@@ -192,9 +191,7 @@ final class Statuses {
         Room room = catalog.room(microphone.room);
         if (room == null && connection.isSureOfRoom() && env.nowNs() < microphone.heardOutUntilNs) {
             refuse(connection.session, to, Reason.ROOM_ENDED);
-            if (connection.heardNs > microphone.heardOutUntilNs - Timing.BROKER_LEASE_NS) {
-                microphone.onHangUp(connection); // a speaker says no goodbye to a refusal
-            }
+
             return;
         }
         if (room == null) {

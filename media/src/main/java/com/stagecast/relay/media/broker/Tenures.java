@@ -54,7 +54,7 @@ final class Tenures {
             return admit(slot, frame, nowNs);
         }
         Moves moves = room.moves();
-        // A fence does not ask this broker for a promise, and a recording has no account from it.
+        // A fence does not ask this broker for a promise, and its log of a recording has ended.
         boolean carriesOn = moves.step() != Moves.Step.NEW
                 && left.isHeldBy(self)
                 && Math.max(left.epoch(), slot.epoch()) < moves.since()

@@ -107,11 +107,6 @@ public final class CellFeed {
         return known != null && isAlive(known, lane);
     }
 
-    /** The bridge that passes on what it gets of the room in this lane, or null if that has gone quiet. */
-    public @Nullable Link feederOf(Room room, Lane lane) {
-        return (lane == Lane.A ? laneA : laneB).feederOf(room, deadAfterNs());
-    }
-
     /** A thread that stands still between reading and ticking has heard nothing, though the frames wait in its socket. */
     private long deadAfterNs() {
         return DEAD_AFTER_NS + Math.max(0, env.nowNs() - readUpToNs - UNREAD_NS);

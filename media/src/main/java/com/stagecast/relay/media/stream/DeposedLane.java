@@ -3,6 +3,7 @@ package com.stagecast.relay.media.stream;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.media.recording.RecordingSink;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
@@ -47,6 +48,7 @@ final class DeposedLane implements FrameSink {
     public void onFrame(long room, FrameBuffer frame) {
         Held held = byRoom.isEmpty() ? null : byRoom.get(room);
         if (frame.lifeUs() < Frame.FULL_LIFE_US && isOfDeposedBroker(room, frame)) {
+            sink.recordings().onRecordedFrame(room, frame);
             hold(room, held, frame);
             return;
         }
@@ -62,8 +64,8 @@ final class DeposedLane implements FrameSink {
     }
 
     @Override
-    public Testimony testimony() {
-        return sink.testimony();
+    public RecordingSink recordings() {
+        return sink.recordings();
     }
 
     @Override

@@ -22,7 +22,7 @@ final class EarlyFrames {
     private final FrameBuffer released = new FrameBuffer();
     private long count;
 
-    private record Held(long removal, long number, long room, Frame frame) {}
+    private record Held(long removal, long number, long room, Frame frame, long recording) {}
 
     /** @param pass takes a frame and its room */
     EarlyFrames(Env env, RemovalChain removals, ObjLongConsumer<FrameBuffer> pass) {
@@ -36,7 +36,7 @@ final class EarlyFrames {
         if (removals.reaches(removal)) {
             pass.accept(frame, room);
         } else {
-            held.add(new Held(removal, count++, room, frame.toFrame()));
+            held.add(new Held(removal, count++, room, frame.toFrame(), frame.recording()));
         }
     }
 
@@ -45,7 +45,7 @@ final class EarlyFrames {
             if (held.size() > MAX_HELD || next.frame().isTooOld(env.nowNs())) {
                 env.counters().dropped("behind_a_removal").increment();
             } else if (removals.reaches(next.removal())) {
-                pass.accept(released.set(next.frame()), next.room());
+                pass.accept(released.set(next.frame()).inRecording(next.recording()), next.room());
             } else {
                 return;
             }

@@ -48,7 +48,9 @@ public final class FrameBatches {
             flush();
             lastRemoval = removals.last();
         }
-        frame.write(written.clear().varint(room).varint(frame.leewayNs() / Timing.MS));
+        boolean isRecorded = frame.recording() != 0;
+        written.clear().varint(room).varint(2 * (frame.leewayNs() / Timing.MS) + (isRecorded ? 1 : 0));
+        frame.write(isRecorded ? written.varint(frame.recording()) : written);
         for (Link link : links) {
             Writer batch = unsent.get(link);
             if (batch == null) {

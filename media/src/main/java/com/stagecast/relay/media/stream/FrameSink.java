@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.stream;
 
+import com.stagecast.relay.media.recording.RecordingSink;
 import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -11,8 +12,8 @@ public interface FrameSink {
     /** A frame that is too old to be played, or counts as that because its sender's clock is not known yet. */
     default void onLateFrame(long room, FrameBuffer frame, boolean isDated) {}
 
-    default Testimony testimony() {
-        return Testimony.IGNORED;
+    default RecordingSink recordings() {
+        return RecordingSink.IGNORED;
     }
 
     /** The lane's broker has just said that the room's floor holder is connected. */

@@ -9,7 +9,10 @@ import com.stagecast.relay.protocol.wire.Writer;
 enum StreamMessage implements Tagged {
     /** Upstream: room ids, each with the digest of its {@link Bookmark} and its listeners. Each starts or renews a lease. */
     SUBSCRIBE(0),
-    /** Downstream: when the sender asked for its lease, in microseconds, and its last removal; then a room id, a leeway in milliseconds and a frame, for any mix of rooms. */
+    /**
+     * Downstream: when the sender asked for its lease, in microseconds, and its last removal. Then, for any mix of rooms: a room id, twice a
+     * leeway in milliseconds, plus 1 if a recording's id follows, and a frame.
+     */
     FRAMES(1),
     /** Downstream: how many frames were sent in good time since the last pulse, then the slots whose audio would get through. */
     PULSE(2),
@@ -19,10 +22,10 @@ enum StreamMessage implements Tagged {
     BOOKMARKS(4),
     /** Upstream: {@link Complaint}s. */
     COMPLAINTS(5),
-    /** Downstream, for recorders: a room id, and a frame after which its source has sent nothing. */
-    LAST_FRAME(6),
-    /** Downstream, for recorders: room ids, each with an {@link Account}. */
-    ACCOUNTS(7),
+    /** Downstream, for recorders: a room id, a recording's id, and a frame that is not to be played. */
+    RECORDED_FRAME(6),
+    /** For recorders, either way and between brokers: room ids, each with a time in microseconds and an {@link AirReport}. */
+    REPORTS(7),
     /** Downstream, for recorders: a room id, a grant that the catalog may no longer show, and who held it. */
     HOLDER(8);
 

@@ -132,14 +132,6 @@ public final class Subscriber {
         return isAlive(source, room.slot(lane), withinNs);
     }
 
-    /** The room's neighbour, if its stream has been heard lately, with or without a broker behind it. */
-    @Nullable
-    Link feederOf(Room room, long withinNs) {
-        Link source = router.sourceOf(room);
-        SourceHealth health = sources.get(source);
-        return health != null && env.nowNs() - health.heardNs < withinNs ? source : null;
-    }
-
     public void onMessage(Link from, Reader in) {
         SourceHealth health = sources.computeIfAbsent(from, _ -> new SourceHealth());
         health.heardNs = env.nowNs();
@@ -152,7 +144,7 @@ public final class Subscriber {
                     sink.onSpeakerPresent(in.varint(), lane);
                 }
             }
-            case LAST_FRAME, HOLDER, ACCOUNTS -> Testifier.read(kind, from, in, env.nowNs(), sink.testimony());
+            case RECORDED_FRAME, HOLDER, REPORTS -> RecordingRelay.read(kind, from, in, env.nowNs(), sink.recordings());
             case BOOKMARKS -> onBookmarks(from, in);
             case SUBSCRIBE, COMPLAINTS -> throw new MalformedException("subscriptions and complaints travel upstream");
         }
@@ -208,8 +200,9 @@ public final class Subscriber {
      * broker cannot see lengthens no lease. The deadline of a frame that is cut short may have been promised earlier still.
      */
     private void readFrame(Link from, long leaseAskedUs, Reader in, long nowNs) {
-        long leewayNs = in.count() * Timing.MS;
-        frame.read(in, from.clock(), nowNs).setLeeway(leewayNs);
+        int head = in.count();
+        long recording = head % 2 == 0 ? 0 : in.varint();
+        frame.read(in, from.clock(), nowNs).inRecording(recording).setLeeway(head / 2 * Timing.MS);
         if (leaseAskedUs != Publisher.NO_LEASE) {
             long earlierUs = frame.lifeUs() < Frame.FULL_LIFE_US ? Timing.BROKER_LEASE_NS / 1000 : 0;
             frame.shiftCapture(-from.history().gainSinceNs(leaseAskedUs - earlierUs), nowNs);

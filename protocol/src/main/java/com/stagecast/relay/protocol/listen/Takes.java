@@ -8,7 +8,7 @@ import com.stagecast.relay.protocol.wire.Writer;
 public enum Takes implements Tagged {
     /** The relay's mix. A hello that does not say means this. */
     ONE_STREAM(0),
-    /** Each voice as a {@link Track}, except in a main room, where bytes count for most, or a recorded one. */
+    /** Each voice as a {@link Track}, except in a main room, where bytes count for most. */
     TRACKS_UNLESS_MAIN(1),
     /** Tracks in every room, for one who may be a voice and must not hear itself. */
     TRACKS(2);

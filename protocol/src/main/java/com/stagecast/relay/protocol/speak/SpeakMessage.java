@@ -23,7 +23,7 @@ public enum SpeakMessage implements Tagged {
     FRAMES(3),
     /** Broker to speaker: a first and a last sequence that did not arrive. */
     MISSING(4),
-    /** Speaker to broker. */
+    /** Speaker to broker. It may go on with a {@link Sent}. */
     GOODBYE(5),
     /** Broker to speaker: a reason. The session is over. */
     REFUSED(6),
@@ -138,18 +138,19 @@ public enum SpeakMessage implements Tagged {
             boolean defers,
             boolean hears,
             boolean alone,
-            @Nullable Offer offer) {
+            @Nullable Offer offer,
+            @Nullable Sent sent) {
         public static final long REST_NS = Timing.SECOND;
 
         /** As long as the longest status, so that the answer does not amplify. */
         public static final int BYTES = 120;
 
         public Ping(long base, Supply supply, boolean rests, boolean defers) {
-            this(base, supply, rests, defers, false, false, null);
+            this(base, supply, rests, defers, false, false, null, null);
         }
 
         public Writer write(Writer out) {
-            return PING.start(out)
+            PING.start(out)
                     .varint(base)
                     .bool(supply == Supply.IDLE)
                     .bool(rests)
@@ -158,8 +159,8 @@ public enum SpeakMessage implements Tagged {
                     .bool(hears)
                     .bool(alone)
                     .varint(offer == null ? 0 : offer.captureUs())
-                    .u8(offer == null ? 0 : offer.voices())
-                    .padTo(BYTES);
+                    .u8(offer == null ? 0 : offer.voices());
+            return (sent == null ? out : sent.write(out)).padTo(BYTES);
         }
 
         public static Ping read(Reader in) {
@@ -171,6 +172,7 @@ public enum SpeakMessage implements Tagged {
             boolean hears = in.bool();
             boolean alone = in.bool();
             Offer offer = new Offer(in.varint(), in.u8());
+            Sent sent = Sent.read(in);
             in.skip(BYTES - in.position());
             return new Ping(
                     base,
@@ -179,7 +181,8 @@ public enum SpeakMessage implements Tagged {
                     defers,
                     hears,
                     alone,
-                    offer.captureUs() > 0 ? offer : null);
+                    offer.captureUs() > 0 ? offer : null,
+                    sent);
         }
     }
 

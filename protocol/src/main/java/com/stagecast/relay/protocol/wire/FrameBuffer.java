@@ -27,6 +27,7 @@ public final class FrameBuffer implements FrameHead {
     private long captureNs;
     private int lifeUs;
     private long leewayNs;
+    private long recording;
     private Lane lane = Lane.A;
     private long brokerEpoch;
     private byte[] payload = EMPTY;
@@ -46,6 +47,7 @@ public final class FrameBuffer implements FrameHead {
         brokerEpoch = in.varint();
         lifeUs = (flags & CUT_SHORT) != 0 ? Math.min(in.count(), Frame.FULL_LIFE_US) : Frame.FULL_LIFE_US;
         leewayNs = 0;
+        recording = 0;
         int length = in.count();
         Frame.checkRead(grant, sequence, mediaUs, durationUs, length);
         return setPayload(in.array(), in.skip(length), length);
@@ -75,6 +77,16 @@ public final class FrameBuffer implements FrameHead {
 
     public boolean isMix() {
         return isMix;
+    }
+
+    /** The recording that a broker has put it in, or 0. Only servers are told, and no copy keeps it. */
+    public long recording() {
+        return recording;
+    }
+
+    public FrameBuffer inRecording(long id) {
+        recording = id;
+        return this;
     }
 
     public FrameBuffer under(long otherGrant) {
@@ -243,6 +255,7 @@ public final class FrameBuffer implements FrameHead {
         captureNs = head.captureNs();
         lifeUs = head.lifeUs();
         leewayNs = 0;
+        recording = 0;
         return via(head.lane(), head.brokerEpoch());
     }
 

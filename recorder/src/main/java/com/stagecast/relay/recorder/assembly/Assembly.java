@@ -4,13 +4,13 @@ import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.recording.RecordingFile;
+import com.stagecast.relay.media.recording.Point;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.ogg.OpusWriter;
 import com.stagecast.relay.recorder.ogg.Soundtrack;
 import com.stagecast.relay.recorder.piece.Contents;
-import com.stagecast.relay.recorder.piece.Note;
 import com.stagecast.relay.recorder.piece.Pieces;
 import com.stagecast.relay.recorder.store.Store;
 import java.io.IOException;
@@ -18,6 +18,7 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -29,34 +30,33 @@ public final class Assembly {
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
     private static final int MAX_FOLDER_LENGTH = 64;
-    /** Tapes that date the stop further from the catalog's time have seen the clock move, and the file is made again by theirs. */
+    /** A file ends at the catalog's date for the stop, unless the tapes put that further away, and so have seen the clock move. */
     private static final long SAME_STOP_WITHIN_MS = 50;
 
     private final Recording recording;
     private final Pieces pieces;
-    private final long stopMs;
+    private final Survey survey;
     private final Timeline timeline;
     private final Contents contents = new Contents();
     private final Gaps gaps;
     private final Speech speech;
-    private final Strays strays;
-    private final Mixes mixes = new Mixes();
-    /** A room that goes on is not recorded past the stop, of which a recorder hears a little later. */
-    private long cutAtNs;
 
-    private boolean wasSetBack;
+    /** By a voice's track, and under 0 for the lone holders. */
+    private final Map<Long, Strays> strays;
+
+    private final Mixes mixes = new Mixes();
+    private long stopMs;
     private long bytes;
     private long durationMs;
 
-    private Assembly(Recording recording, Pieces pieces, Speech speech, Strays strays, long stopMs) {
-        this.strays = strays;
-        this.stopMs = stopMs;
-        this.speech = speech;
+    private Assembly(Recording recording, Pieces pieces, Survey survey, Map<Long, Strays> strays) {
         this.recording = recording;
         this.pieces = pieces;
-        timeline = new Timeline(recording);
-        gaps = new Gaps(recording, stopMs);
-        cutAtNs = cutOf(recording.stoppedAt(stopMs, recording.toEnd()));
+        this.survey = survey;
+        this.strays = strays;
+        timeline = new Timeline(recording, survey::stepNs);
+        gaps = new Gaps(recording, survey);
+        speech = new Speech(survey.holders);
     }
 
     /** It names the copies that the file was made from. Others may have been handed in since. */
@@ -76,10 +76,13 @@ public final class Assembly {
         Pieces pieces = new Pieces(store, recording, ending.version());
         List<String> receipts = List.of(); // a recorder that was slow to clear the first pieces may have deleted them
         List<String> keys = pieces.list(receipts);
-        Frame first = pieces.firstFrame(keys);
-        long fromMs = (first == null || first.captureNs() >= cutOf(recording)) ? 0 : first.captureNs() / Timing.MS;
+        long fromMs = new Survey(recording, pieces, keys).firstFrameMs();
         if (grantedAtMs != 0
-                && !isWatched(recording, pieces, keys, grantedAtMs, fromMs == 0 ? recording.stoppedAtMs() : fromMs)) {
+                && !isSilent(
+                        recording.sequelFrom(grantedAtMs),
+                        pieces,
+                        keys,
+                        fromMs == 0 ? recording.stoppedAtMs() : fromMs)) {
             fromMs = grantedAtMs;
         }
         if (fromMs == 0) {
@@ -96,28 +99,20 @@ public final class Assembly {
                 new RecorderMessage.Assembled(recording.id(), recording.edition(), sequel.recorders(), sequel.file()));
     }
 
-    private static boolean isWatched(Recording recording, Pieces pieces, List<String> keys, long fromMs, long toMs)
+    /** Whether the reports show that nothing was aired from a sequel's start until this time. */
+    private static boolean isSilent(Recording sequel, Pieces pieces, List<String> keys, long untilMs)
             throws IOException {
-        Timeline timeline = new Timeline(recording);
-        for (String key : keys) {
-            var _ = timeline.takeBefore(pieces.lowestOf(key));
-            timeline.addPiece(pieces.read(key));
-        }
-        long startMs = recording.startedAtMs();
-        return Proof.of(timeline, startMs, new Spans())
-                        .lacking(fromMs - startMs, toMs - startMs)
-                        .length()
-                == 0;
+        Survey survey = new Survey(sequel, pieces, keys);
+        return survey.runs().stream().allMatch(run -> run.fromNs() / Timing.MS > untilMs - SAME_STOP_WITHIN_MS)
+                && new Gaps(sequel, survey)
+                        .unwatched(null, sequel.stoppedAtMs()).stream()
+                                .allMatch(span -> sequel.startedAtMs() + span.startMs() >= untilMs);
     }
 
     /** A file of pieces that came too late for the final one, and hold frames that it lacks. */
     static void makeExtra(Store store, Recording recording, List<String> keys) throws IOException {
         String name = nameOf(recording, "extra-" + HexFormat.of().toHexDigits(keys.hashCode()));
         var _ = makeOf(store, recording, new Pieces(store, recording), keys, name);
-    }
-
-    static long cutOf(Recording recording) {
-        return recording.toEnd() ? Long.MAX_VALUE : recording.stoppedAtMs() * Timing.MS;
     }
 
     /** The index is written last. So if it is there, an earlier run has made this edition, and the pieces may have gone since. */
@@ -161,16 +156,13 @@ public final class Assembly {
             Store store, Recording recording, Pieces pieces, List<String> keys, String name) throws IOException {
         String audio = name + ".opus";
         String index = RecordingFile.indexBeside(audio);
-        Assembly assembly = new Assembly(recording, pieces, new Speech(), new Strays(), recording.stoppedAtMs());
+        Survey survey = new Survey(recording, pieces, keys);
+        Map<Long, Strays> strays = new HashMap<>();
+        Assembly assembly = new Assembly(recording, pieces, survey, strays);
         store.put(audio, assembly.contentOf(keys));
-        long stopMs = assembly.timeline.stopMs();
-        if (assembly.speech.hasLateName() || Math.abs(stopMs - recording.stoppedAtMs()) > SAME_STOP_WITHIN_MS) {
-            assembly = new Assembly(recording, pieces, assembly.speech.rewound(), new Strays(), stopMs);
-            store.put(audio, assembly.contentOf(keys));
-        }
-        if (!assembly.strays.isEmpty()) {
-            assembly = new Assembly(
-                    recording, pieces, assembly.speech.rewound(), assembly.strays.collected(), assembly.stopMs);
+        if (!strays.values().stream().allMatch(Strays::isEmpty)) {
+            strays.values().forEach(Strays::stopCollecting);
+            assembly = new Assembly(recording, pieces, survey, strays);
             store.put(audio, assembly.contentOf(keys));
         }
         pieces.addContents(name.substring(name.indexOf('/') + 1), assembly.contents);
@@ -199,12 +191,18 @@ public final class Assembly {
     private void merge(List<String> keys, OutputStream out) throws IOException {
         OpusWriter ogg = new OpusWriter(counted(out), Long.hashCode(recording.startedAtMs() + recording.id()));
         Soundtrack track = new Soundtrack(ogg);
-        Pauses pauses = new Pauses((frame, ageNs) -> write(frame, ageNs, track, ogg));
-        Takeovers takeovers = new Takeovers(strays, (frame, followsLoss) -> {
-            gaps.onFrame(frame, followsLoss);
-            if (frame.captureNs() >= cutAtNs) {
-                return;
-            }
+        StageMix stages = new StageMix(
+                recording,
+                survey,
+                voice -> new VoiceReader(recording, survey, voice, straysOf(voice.track), gaps, contents),
+                speech,
+                gaps,
+                ogg);
+        Pauses pauses = new Pauses((frame, ageNs) -> {
+            stages.writeBefore(frame.grant());
+            write(frame, ageNs, track, ogg);
+        });
+        Takeovers takeovers = new Takeovers(straysOf(0), frame -> {
             if (kindOf(frame) == Takeovers.Kind.MIX) { // a mixer's timeline leaves out no pause
                 pauses.flush();
                 writeMix(frame, track, ogg);
@@ -214,56 +212,41 @@ public final class Assembly {
         });
         for (String key : keys) {
             passBefore(pieces.lowestOf(key), takeovers);
-            read(key);
+            if (pieces.readsAll()) {
+                contents.addPiece(key);
+            }
+            timeline.addPiece(survey.notesOf(key, 0));
         }
         passBefore(Mark.LAST, takeovers);
         takeovers.flush();
         pauses.flush();
-        ogg.silenceUntil(1000 * (Math.min(stopMs, timeline.stopMs() + SAME_STOP_WITHIN_MS) - recording.startedAtMs()));
+        stages.writeBefore(Long.MAX_VALUE);
+        boolean isAsListed = Math.abs(timeline.stopMs() - recording.stoppedAtMs()) <= SAME_STOP_WITHIN_MS;
+        stopMs = isAsListed ? recording.stoppedAtMs() : timeline.stopMs();
+        ogg.silenceUntil(1000 * (stopMs - recording.startedAtMs()));
         ogg.close();
         durationMs = ogg.endUs() / 1000;
     }
 
-    private void read(String key) throws IOException {
-        if (pieces.readsAll()) {
-            contents.addPiece(key);
-        }
-        List<Note> notes = pieces.read(key);
-        timeline.addPiece(notes);
-        for (Note note : notes) {
-            if (note instanceof Note.Holder holder) {
-                speech.onHolder(holder);
-            } else if (note instanceof Note.Setback setback) {
-                gaps.onSetback(setback);
-                wasSetBack = true;
-                cutAtNs = Long.MAX_VALUE;
-            }
-        }
+    private Strays straysOf(long track) {
+        return strays.computeIfAbsent(track, _ -> new Strays());
     }
 
     private void passBefore(Mark mark, Takeovers takeovers) throws IOException {
         for (Frame frame : timeline.takeBefore(mark)) {
             contents.addFrame(frame);
+
             Takeovers.Kind kind = kindOf(frame);
-            takeovers.add(
-                    kind == Takeovers.Kind.MIX ? onItsSideOfTheCut(mixes.asMixed(frame), frame) : frame,
-                    kind,
-                    timeline.doubtNs(frame));
+            Frame dated = kind == Takeovers.Kind.MIX ? mixes.asMixed(frame) : frame;
+            gaps.onFrame(dated);
+            takeovers.add(dated, kind, timeline.doubtNs(frame));
         }
     }
 
     private Takeovers.Kind kindOf(Frame frame) {
-        return wasSetBack
+        return survey.setbackMs > 0
                 ? Takeovers.Kind.UNDATED
                 : speech.isOfStage(frame) ? Takeovers.Kind.MIX : Takeovers.Kind.VOICE;
-    }
-
-    /** What was said before the stop belongs in the file, though it was mixed after it. */
-    private Frame onItsSideOfTheCut(Frame mixed, Frame said) {
-        long atNs = said.captureNs() < cutAtNs
-                ? Math.min(mixed.captureNs(), cutAtNs - 1)
-                : Math.max(mixed.captureNs(), cutAtNs);
-        return Timeline.shifted(said, atNs - said.captureNs());
     }
 
     private void writeMix(Frame frame, Soundtrack track, OpusWriter ogg) throws IOException {
@@ -279,19 +262,20 @@ public final class Assembly {
     private void write(Frame frame, long ageNs, Soundtrack track, OpusWriter ogg) throws IOException {
         long before = track.packets();
         if (before == 0) {
-            ogg.silenceUntil(frame.captureNs() / 1000 - 1000 * recording.startedAtMs());
+            track.startAt(frame.captureNs() / 1000 - 1000 * recording.startedAtMs());
         }
         track.add(frame, ageNs);
         if (track.packets() > before) {
             speech.onFrame(frame, Math.max(0, ogg.endUs() - frame.durationUs()) / 1000, ogg.endUs() / 1000);
         } else {
-            gaps.onUnusable(frame);
+            gaps.onUnusable(frame.captureNs(), frame.durationUs());
         }
     }
 
     private RecordingIndex index(String audio, String index) {
-        List<RecordingIndex.Hole> holes = gaps.holes(timeline);
-        List<RecordingIndex.Span> unwatched = gaps.unwatched(timeline);
+        List<RecordingIndex.Hole> holes = gaps.holes();
+        List<RecordingIndex.Span> unwatched =
+                gaps.unwatched(pieces.readsAll() ? Point.ofCatalog(recording.id()) : null, stopMs);
         RecordingFile file = new RecordingFile(
                 audio,
                 index,

@@ -34,14 +34,14 @@ public final class Clearing {
         List<String> unfiled = new ArrayList<>();
         for (String key : pieces.deleteReceipts()) {
             boolean isMerged = filed.stream().anyMatch(contents -> contents.hasPiece(key));
-            List<Frame> lacking = (isMerged ? List.<Note>of() : pieces.readIfThere(key))
-                    .stream()
-                            .flatMap(
-                                    note -> note instanceof Note.Audio(Frame frame) ? Stream.of(frame) : Stream.empty())
-                            .filter(frame -> filed.stream().noneMatch(contents -> contents.hasFrame(frame)))
-                            .filter(frame -> isOnTheRecord(frame, recording, ending))
-                            .toList();
-            if (ending != null && lacking.stream().anyMatch(frame -> ending.isBeforeRestoreOf(frame.grant()))) {
+            List<Note> notes = isMerged ? List.of() : pieces.readIfThere(key);
+            boolean areFlagged = Note.areFlagged(notes);
+            List<Note.Audio> lacking = notes.stream()
+                    .flatMap(note -> note instanceof Note.Audio audio ? Stream.of(audio) : Stream.empty())
+                    .filter(audio -> filed.stream().noneMatch(contents -> contents.hasFrame(audio.frame())))
+                    .filter(audio -> areFlagged || isDatedBeforeTheStop(audio.frame(), recording, ending))
+                    .toList();
+            if (ending != null && lacking.stream().anyMatch(audio -> ending.isBeforeRestoreOf(audio.floorGrant()))) {
                 return false;
             }
             if (lacking.isEmpty()) {
@@ -60,9 +60,9 @@ public final class Clearing {
         return true;
     }
 
-    private static boolean isOnTheRecord(Frame frame, Recording recording, @Nullable Ending ending) {
+    private static boolean isDatedBeforeTheStop(Frame frame, Recording recording, @Nullable Ending ending) {
         boolean isOfLaterRun = ending != null && ending.isBeforeRestoreOf(frame.grant());
-        return frame.captureNs() < Assembly.cutOf(isOfLaterRun ? recording : asFiled(recording, ending));
+        return frame.captureNs() < Survey.cutOf(isOfLaterRun ? recording : asFiled(recording, ending));
     }
 
     /** A recorder that has missed the stop knows only when it noticed that. */

@@ -5,7 +5,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a stage's mixers take turns in a file as they did on air. A mix is dated by its oldest voice, so its dates swing by as much as a
+ * Pieces of format 2 have a stage's mix in place of its voices. This makes the mixers take turns in a file as they did on air. A mix is dated by its oldest voice, so its dates swing by as much as a
  * voice is late. The times at which it was mixed do not, and only those show where two mixers overlap.
  */
 final class Mixes {

@@ -5,11 +5,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
-/** A set of moments. Each span has its start and not its end. */
-public final class Spans {
+/** A set of moments, or of sequence numbers. Each span has its start and not its end. */
+final class Spans {
     private final NavigableMap<Long, Long> endByStart = new TreeMap<>();
 
-    public void add(long from, long to) {
+    void add(long from, long to) {
         if (from >= to) {
             return;
         }
@@ -31,12 +31,12 @@ public final class Spans {
     }
 
     /** In their order. */
-    public void forEach(BiConsumer<Long, Long> fromAndTo) {
+    void forEach(BiConsumer<Long, Long> fromAndTo) {
         endByStart.forEach(fromAndTo);
     }
 
     /** The moments between two that are not in this set. */
-    public Spans lacking(long from, long to) {
+    Spans lacking(long from, long to) {
         Spans rest = new Spans();
         long at = from;
         for (Map.Entry<Long, Long> span : endByStart.headMap(to).entrySet()) {

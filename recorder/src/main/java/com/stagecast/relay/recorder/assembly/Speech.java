@@ -3,57 +3,46 @@ package com.stagecast.relay.recorder.assembly;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
-import com.stagecast.relay.recorder.piece.Note;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
-/** Who spoke when, by the places of their frames in the file. A stage's frames say which of its voices are talking. */
+/** Who spoke when, by the places of their frames in the file.  */
 final class Speech {
     /** A shorter pause is part of the turn. */
     private static final long PAUSE_MS = 1000;
 
-    private final Map<Long, String> holders = new HashMap<>();
+    private final Map<Long, String> holders;
     private final List<RecordingIndex.Turn> turns = new ArrayList<>();
     private final Map<String, Integer> lastTurnOf = new HashMap<>();
-    private final Set<Long> unnamed = new HashSet<>();
+
     private long grant;
     private List<String> talking = List.of();
 
-    void onHolder(Note.Holder holder) {
-        holders.put(holder.grant(), holder.speaker());
+    /** @param holders by grant */
+    Speech(Map<Long, String> holders) {
+        this.holders = holders;
     }
 
     void onFrame(Frame frame, long startMs, long endMs) {
-        for (String speaker : speakersOf(frame)) {
-            Integer last = lastTurnOf.get(speaker);
-            if (last != null && startMs - turns.get(last).endMs() < PAUSE_MS) {
-                turns.set(last, new RecordingIndex.Turn(speaker, turns.get(last).startMs(), endMs));
-            } else {
-                lastTurnOf.put(speaker, turns.size());
-                turns.add(new RecordingIndex.Turn(speaker, startMs, endMs));
-            }
+        speakersOf(frame).forEach(speaker -> onSpoken(speaker, startMs, endMs));
+    }
+
+    void onSpoken(String speaker, long startMs, long endMs) {
+        Integer last = lastTurnOf.get(speaker);
+        if (last != null && startMs - turns.get(last).endMs() < PAUSE_MS) {
+            turns.set(last, new RecordingIndex.Turn(speaker, turns.get(last).startMs(), endMs));
+        } else {
+            lastTurnOf.put(speaker, turns.size());
+            turns.add(new RecordingIndex.Turn(speaker, startMs, endMs));
         }
     }
 
+    /** Only pieces of format 2 have such frames, which say who is talking. */
     boolean isOfStage(Frame frame) {
         return Names.STAGE.equals(holders.get(frame.grant()));
-    }
-
-    /** Whether a grant's holder was named only after some of its frames. */
-    boolean hasLateName() {
-        return unnamed.stream().anyMatch(holders::containsKey);
-    }
-
-    /** One that has had no frames, and knows all of these holders. */
-    Speech rewound() {
-        Speech again = new Speech();
-        again.holders.putAll(holders);
-        return again;
     }
 
     List<RecordingIndex.Turn> turns() {
@@ -62,9 +51,7 @@ final class Speech {
 
     private List<String> speakersOf(Frame frame) {
         String holder = holders.getOrDefault(frame.grant(), "");
-        if (holder.isEmpty()) {
-            unnamed.add(frame.grant());
-        }
+
         if (!holder.equals(Names.STAGE)) {
             return List.of(holder);
         }

@@ -14,7 +14,7 @@ final class Strays {
     private static final int MOST = 10_000;
 
     private static final Comparator<Takeovers.Item> IN_TIME = Comparator.<Takeovers.Item>comparingLong(
-                    item -> item.frame.grant())
+                    item -> item.frame().grant())
             .thenComparingLong(Takeovers.Item::middleNs);
 
     private final Queue<Takeovers.Item> items = new PriorityQueue<>(IN_TIME);
@@ -30,9 +30,8 @@ final class Strays {
     }
 
     /** For the second run. */
-    Strays collected() {
+    void stopCollecting() {
         isCollecting = false;
-        return this;
     }
 
     /** Removes the earliest, if its place is before this frame. */

@@ -43,29 +43,19 @@ final class Takeovers {
     private long originNs;
 
     interface Sink {
-        /** {@code followsLoss} says that the file lacks something between the last frame and this one. */
-        void onFrame(Frame frame, boolean followsLoss) throws IOException;
+        void onFrame(Frame frame) throws IOException;
     }
 
     /** How far a frame can stand in for another source's. */
     enum Kind {
-        /** Two mixers make the same sound, and date it alike. */
+        /** A stage, in pieces of format 2. Two mixers make the same sound, and date it alike. */
         MIX,
         VOICE,
         /** Its date cannot be compared. */
         UNDATED
     }
 
-    static final class Item {
-        final Frame frame;
-        final boolean followsLoss;
-        boolean precedesLoss;
-
-        Item(Frame frame, boolean followsLoss) {
-            this.frame = frame;
-            this.followsLoss = followsLoss;
-        }
-
+    record Item(Frame frame) {
         long middleNs() {
             return frame.captureNs() + frame.durationUs() * 500L;
         }
@@ -88,24 +78,16 @@ final class Takeovers {
         return one.grant() == other.grant() && one.sequence() / Checkpoint.STEP == other.sequence() / Checkpoint.STEP;
     }
 
-    /** Whether one source takes over from another with no room for a frame between them. */
-    static boolean isSeamless(Frame last, Frame next) {
-        return last.grant() == next.grant()
-                && !isSameSource(last, next)
-                && next.captureNs() - endNs(last) < next.durationUs() * 1000L - Timing.MS;
-    }
-
     /** Takes frames in the order of their numbers, each with how much too early its date may be. */
     void add(Frame frame, Kind ofFrame, long doubtNs) throws IOException {
         boolean isNext = seen != null && Mark.before(frame).equals(Mark.of(seen.frame));
-        Item item = new Item(frame, !isNext && !Mark.before(frame).equals(Mark.NONE));
-        if (seen != null && (isNext || isSameSource(seen.frame, frame))) {
-            seen.precedesLoss = item.followsLoss;
-        } else if (seen != null && seen.frame.grant() == frame.grant() && ofFrame != Kind.UNDATED) {
+        Item item = new Item(frame);
+        boolean goesOn = seen != null && (isNext || isSameSource(seen.frame, frame));
+        if (!goesOn && seen != null && seen.frame.grant() == frame.grant() && ofFrame != Kind.UNDATED) {
             merge(held, overlapping);
             leads = false;
             originNs = Long.MAX_VALUE;
-        } else {
+        } else if (!goesOn) {
             flush();
             passedOfThisGrant = new Spans();
             leads = true;
@@ -200,11 +182,7 @@ final class Takeovers {
         boolean hasOwnTimeline = last != null
                 && !isSameSource(last.frame, item.frame)
                 && item.frame.mediaUs() != last.frame.mediaUs() + last.frame.durationUs();
-        sink.onFrame(
-                hasOwnTimeline ? item.frame.startingTake() : item.frame,
-                last == null
-                        ? item.followsLoss
-                        : (item.followsLoss || last.precedesLoss) && !isSeamless(last.frame, item.frame));
+        sink.onFrame(hasOwnTimeline ? item.frame.startingTake() : item.frame);
     }
 
     private static boolean isCopy(Item one, Item other) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -28,13 +29,11 @@ final class Timeline {
     /** Tapes whose clocks kept this close to the cluster's have seen no step of it. */
     private static final long STEP_MS = 1000;
 
-    /** A tape hears of the stop well within this. */
-    private static final long STOP_IS_HEARD_MS = 3000;
-
     /** A recorder that has just started may be told the time late. It has had a quick answer within this. */
     private static final long SETTLES_MS = 3000;
 
     private final Recording recording;
+    private final LongUnaryOperator stepsNs;
     private final Map<Long, Tape> tapes = new LinkedHashMap<>();
     /** Those that have frames, in the order of their first. */
     private final List<Tape> placed = new ArrayList<>();
@@ -50,7 +49,7 @@ final class Timeline {
     }
 
     private static final class Tape {
-        final Map<Note.Watched, Spans> watched = new LinkedHashMap<>();
+
         Note.Clock clock = new Note.Clock(0, 0, 0, false);
         /** What is added to its times. */
         long shiftNs;
@@ -58,23 +57,15 @@ final class Timeline {
         boolean isLinked;
         /** 0 unless it ran until the stop. */
         long stopMs;
-        /** Whether it ran until any stop, such as one that a restore has undone. */
-        boolean hasStopped;
+
         /** By how much its clock was set too early, as its first looks at the cluster's showed. */
         long slowMs;
 
         long beganMs = Long.MAX_VALUE;
-        /** When it last knew the recording to be running. */
-        long runningMs;
-
-        /** The end of the time that a note of its clock covers, on the file's clock. */
-        long endAfter(long notedMs) {
-            return notedMs + Note.Clock.EVERY_MS + shiftNs / Timing.MS;
-        }
 
         void onClock(Note.Clock note) {
             clock = note.atMs() >= clock.atMs() ? note : clock;
-            runningMs = note.wasRunning() ? Math.max(runningMs, note.atMs()) : runningMs;
+
             slowMs = note.atMs() < beganMs - SETTLES_MS ? 0 : slowMs;
             beganMs = Math.min(beganMs, note.atMs());
             if (note.atMs() <= beganMs + SETTLES_MS && note.aheadMs() <= STEP_MS) {
@@ -83,7 +74,9 @@ final class Timeline {
         }
     }
 
-    Timeline(Recording recording) {
+    /** @param stepsNs what is added to the times of a tape, by its id, for steps of the clocks before it began */
+    Timeline(Recording recording, LongUnaryOperator stepsNs) {
+        this.stepsNs = stepsNs;
         this.recording = recording;
     }
 
@@ -99,18 +92,17 @@ final class Timeline {
                 case Note.Clock clock -> {
                     tape = tapeOf(clock.tape());
                     tape.onClock(clock);
-                    tape.shiftNs = placed.contains(tape) ? tape.shiftNs : tape.slowMs * Timing.MS;
+                    tape.shiftNs = placed.contains(tape)
+                            ? tape.shiftNs
+                            : tape.slowMs * Timing.MS + stepsNs.applyAsLong(clock.tape());
                 }
                 case Note.Audio(Frame frame) ->
                     frames.computeIfAbsent(tape, _ -> new ArrayList<>()).add(frame);
-                case Note.Watch(Note.Watched what, long fromMs, long toMs) ->
-                    tape.watched.computeIfAbsent(what, _ -> new Spans()).add(fromMs, toMs);
-                case Note.Stop(long stoppedAtMs, long atMs) -> {
-                    tape.hasStopped = true;
+
+                case Note.Stop(long stoppedAtMs, long atMs) ->
                     tape.stopMs = stoppedAtMs == recording.stoppedAtMs() ? atMs : 0;
-                }
                 case Note.Age(Mark mark, long ms) -> agesMs.merge(mark, ms, Math::min);
-                case Note.Holder _, Note.Setback _ -> {}
+                default -> {}
             }
         }
         frames.forEach(this::place);
@@ -145,42 +137,7 @@ final class Timeline {
         return stopsOf(witnesses)
                 .filter(atMs -> atMs >= latestMs - STEP_MS)
                 .min()
-                .orElseGet(this::stopByCatalogMs);
-    }
-
-    /** If a tape knew the recording to be running long after it, the clock has since gone back while no recorder was there to see it. */
-    private long stopByCatalogMs() {
-        long stopMs = recording.stoppedAtMs() + shiftOfClusterNs() / Timing.MS;
-        return placed.stream()
-                .filter(tape -> !tape.hasStopped && tape.endAfter(tape.runningMs) > stopMs + STOP_IS_HEARD_MS)
-                .mapToLong(tape -> tape.endAfter(tape.clock.atMs()))
-                .max()
-                .orElse(stopMs);
-    }
-
-    /** The Unix times, in milliseconds, for which some tape has watched this. */
-    Spans watched(Note.Watched what) {
-        boolean hasStepped = tapes.values().stream().anyMatch(tape -> Math.abs(tape.clock.aheadMs()) > STEP_MS);
-        Spans all = new Spans();
-        for (Tape tape : tapes.values()) {
-            boolean goesByStop = hasStepped && !placed.contains(tape);
-            if (!goesByStop || tape.stopMs != 0) {
-                long shiftMs = goesByStop ? stopMs() - tape.stopMs : tape.shiftNs / Timing.MS;
-                tape.watched
-                        .getOrDefault(what, new Spans())
-                        .forEach((from, to) -> all.add(from + shiftMs, to + shiftMs));
-            }
-        }
-        return all;
-    }
-
-    /** Those that have fed some tape. */
-    List<Note.Bridge> bridges() {
-        return tapes.values().stream()
-                .flatMap(tape -> tape.watched.keySet().stream())
-                .flatMap(what -> what instanceof Note.Bridge bridge ? Stream.of(bridge) : Stream.empty())
-                .distinct()
-                .toList();
+                .orElseGet(() -> recording.stoppedAtMs() + shiftOfClusterNs() / Timing.MS);
     }
 
     private static LongStream stopsOf(Collection<Tape> some) {
@@ -194,7 +151,7 @@ final class Timeline {
     /** A tape follows only earlier ones, and does so at each piece, since two machines' clocks drift apart. */
     private void place(Tape tape, List<Frame> frames) {
         if (!placed.contains(tape)) {
-            tape.shiftNs += shiftOfClusterNs();
+            tape.shiftNs = placed.isEmpty() ? tape.shiftNs : tape.slowMs * Timing.MS + shiftOfClusterNs();
             long earlyNs = latestNs - (frames.getFirst().captureNs() + tape.shiftNs);
             boolean comesLast = waiting.isEmpty() || Mark.of(frames.getFirst()).isAfter(waiting.lastKey());
             tape.shiftNs += comesLast && earlyNs > STEP_MS * Timing.MS ? earlyNs : 0; // a step back that no tape saw

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes Ogg Opus. Players ignore jumps in time, so a gap is filled with packets (RFC 7845, section 4.1). */
-public final class OpusWriter implements AutoCloseable {
+public final class OpusWriter implements PacketSink, AutoCloseable {
     private static final int SHORTEST_US = 2500;
     private static final int LONGEST_SILENCE_US = 20_000;
     private static final int CELT_FULL_BAND_CONFIG = 28;
@@ -40,12 +40,12 @@ public final class OpusWriter implements AutoCloseable {
         this.serial = serial;
     }
 
-    /** How much audio has been written. */
+    @Override
     public long endUs() {
         return endUs;
     }
 
-    /** Adds a packet, which must be Opus. */
+    @Override
     public void write(byte[] packet) throws IOException {
         int durationUs = Opus.durationUs(packet);
         if (pageNumber == 0) {
@@ -61,6 +61,7 @@ public final class OpusWriter implements AutoCloseable {
     }
 
     /** Fills with empty frames, which a decoder hides by carrying on from the last sound. */
+    @Override
     public void concealUntil(long untilUs) throws IOException {
         byte[] lost = {(byte) (lastToc & ~FRAME_COUNT_BITS)};
         while (untilUs - endUs >= Opus.durationUs(lost)) {
@@ -69,6 +70,7 @@ public final class OpusWriter implements AutoCloseable {
     }
 
     /** Fills with silence, to within 2.5 ms. */
+    @Override
     public void silenceUntil(long untilUs) throws IOException {
         for (int step = 3; step >= 0; step--) {
             byte[] silence = {

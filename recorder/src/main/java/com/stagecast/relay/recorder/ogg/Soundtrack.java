@@ -15,7 +15,7 @@ public final class Soundtrack {
     /** A file that is further from the clock has drifted, and is brought back. Less is jitter in the frames' dates. */
     private static final long DRIFT_US = 100_000;
 
-    private final OpusWriter out;
+    private final PacketSink out;
     private @Nullable Frame last;
     private long lastStartUs;
     /** By how much the takes so far have outrun the clock. The pauses that follow make up for it. */
@@ -24,12 +24,20 @@ public final class Soundtrack {
     private long anchorDoubtUs;
 
     private long stalledUs; // not yet taken out of the silence
+    private boolean startedLate;
     private long missedUntilNs;
     private long packets;
     private long notOpus;
 
-    public Soundtrack(OpusWriter out) {
+    public Soundtrack(PacketSink out) {
         this.out = out;
+    }
+
+    /** Before the first frame: says where that belongs. If more is written already, the first pause makes up for it. */
+    public void startAt(long placeUs) throws IOException {
+        out.silenceUntil(placeUs);
+        aheadUs = Math.max(0, out.endUs() - placeUs);
+        startedLate = aheadUs > 0;
     }
 
     public void add(Frame frame) throws IOException {
@@ -57,7 +65,10 @@ public final class Soundtrack {
             long lastUs = out.endUs() - lastStartUs;
             long aheadByMediaUs = aheadUs + byMediaUs - byClockUs;
             boolean isPause = byMediaUs - last.durationUs() > MAX_CONCEALED_US;
-            boolean keepsTime = sameTake && aheadByMediaUs >= -anchorDoubtUs && (!isPause || aheadByMediaUs <= doubtUs);
+            boolean keepsTime = sameTake
+                    && aheadByMediaUs >= -anchorDoubtUs
+                    && (!isPause || (aheadByMediaUs <= doubtUs && !startedLate));
+            startedLate &= !isPause;
             anchorDoubtUs = keepsTime ? anchorDoubtUs : doubtUs;
             long stepUs = keepsTime ? byMediaUs : Math.max(byClockUs - aheadUs, lastUs);
             lastStartUs += stepUs;

@@ -24,12 +24,12 @@ public final class Contents {
         pieces.add(digestOf(key));
     }
 
-    /** Frames come in their order. */
+    /** Each grant's frames come in their order. */
     public void addFrame(Frame frame) {
-        Map.Entry<Mark, Long> last = runs.lastEntry();
+        Map.Entry<Mark, Long> last = runs.floorEntry(Mark.of(frame));
         boolean goesOn =
                 last != null && last.getKey().grant() == frame.grant() && last.getValue() + 1 == frame.sequence();
-        runs.put(goesOn ? runs.lastKey() : Mark.of(frame), frame.sequence());
+        runs.put(last != null && goesOn ? last.getKey() : Mark.of(frame), frame.sequence());
     }
 
     public boolean hasPiece(String key) {

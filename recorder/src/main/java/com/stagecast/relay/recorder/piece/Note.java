@@ -1,18 +1,35 @@
 package com.stagecast.relay.recorder.piece;
 
+import com.stagecast.relay.media.recording.AirReport;
 import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Tagged;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One thing that a recorder has seen of a room. Times are Unix times on the clock of the tape that noted it. */
+/**
+ * One thing that a recorder has seen of a room. Times are Unix times on the clock of the tape that noted it.
+ *
+ * <p>Each begins with its kind. From {@link #FIRST_SIZED_KIND} on, the length of the rest follows. So a later release can add kinds, and
+ * fields at the end of one, and a recorder that does not know them can still ship them.
+ */
 public sealed interface Note {
-    /** Its {@code captureNs} is a Unix time too. */
-    record Audio(Frame frame) implements Note {}
+    int FIRST_SIZED_KIND = 10;
+
+    /** A lone holder's frame, or that of a voice's {@link Track}. Its {@code captureNs} is a Unix time too. */
+    record Audio(Frame frame) implements Note {
+        /** The floor's grant under which it was aired. */
+        public long floorGrant() {
+            return Track.is(frame.grant()) ? Track.read(frame).floorGrant() : frame.grant();
+        }
+    }
 
     /**
      * By how much a frame's date may be too early: how old it looked when it came. It is noted for one that is much older than the one
@@ -25,20 +42,40 @@ public sealed interface Note {
     /** Whose the frames of a grant are. */
     record Holder(long grant, String speaker) implements Note {}
 
-    /** For this time, the newest frame of every take that came this way is noted earlier. */
-    record Watch(Watched what, long fromMs, long toMs) implements Note {}
+    record Report(AirReport report) implements Note {}
+
+    /**
+     * A frame that one broker aired without the recording's flag. The other may have heard of the start earlier, or of the stop later, so it
+     * belongs in the file if a report has its number.
+     */
+    record Unflagged(Audio audio) implements Note {}
+
+    /**
+     * Names the tape of the notes around it. A tape's clock is set by the cluster's as it starts, and never steps.
+     *
+     * @param aheadMs by how much the cluster's clock has since got ahead of it
+     * @param hasFlaggedFrames false in format 2, whose tapes ran on past the stop
+     */
+    record Clock(long tape, long atMs, long aheadMs, boolean hasFlaggedFrames) implements Note {
+        /** No other note comes later than this after its tape's last. */
+        public static final long EVERY_MS = 1000;
+    }
+
+    /** When, by the tape's clock, came the stop that the catalog dates {@code stoppedAtMs}. */
+    record Stop(long stoppedAtMs, long atMs) implements Note {}
+
+    /** Formats 1 and 2 had these in place of reports: a time for which the tape had all that was aired. */
+    record Watch(Lanes lanes, long fromMs, long toMs) implements Note {}
 
     /** What a {@link Watch} covers. */
-    sealed interface Watched {}
-
-    /** By a broker's account. */
-    enum Lanes implements Watched, Tagged {
+    enum Lanes implements Tagged {
         A(0),
         B(1),
-        /** One lane, while the other cannot have carried anything else. */
         BOTH(2),
-        /** Release 0.4.0 had no accounts, and noted when some lane was alive. */
-        EITHER(3);
+        /** Format 1 noted when some lane was alive. */
+        EITHER(3),
+        /** Format 2 also noted which bridges fed it. */
+        NEITHER(4);
 
         private final int tag;
 
@@ -52,25 +89,11 @@ public sealed interface Note {
         }
     }
 
-    /** A bridge that fed the tape, and the number of bridges that its lane then had in all cells. */
-    record Bridge(Lane lane, String name, int oneOf) implements Watched {}
-
-    /** The cluster's clock has gone back. Only release 0.4.0, whose tapes had no clocks of their own, noted this. */
+    /** The cluster's clock has gone back. Only format 1, whose tapes had no clocks of their own, noted this. */
     record Setback(long byMs) implements Note {}
 
-    /**
-     * Names the tape of the notes around it. A tape's clock is set by the cluster's as it starts, and never steps.
-     *
-     * @param aheadMs by how much the cluster's clock has since got ahead of it
-     * @param wasRunning whether the recording was known to be running. A recorder that is out of touch goes on past a stop
-     */
-    record Clock(long tape, long atMs, long aheadMs, boolean wasRunning) implements Note {
-        /** No other note comes later than this after its tape's last. */
-        public static final long EVERY_MS = 1000;
-    }
-
-    /** When, by the tape's clock, came the stop that the catalog dates {@code stoppedAtMs}. */
-    record Stop(long stoppedAtMs, long atMs) implements Note {}
+    /** A kind that a later release has added. */
+    record Unknown(int kind) implements Note {}
 
     /** Writes an {@link Audio} without making one. */
     static Writer writeAudio(Writer out, FrameBuffer frame, long capturedAtUs) {
@@ -88,49 +111,89 @@ public sealed interface Note {
         return out.u8(2).varint(grant).text(speaker);
     }
 
-    static Writer writeWatch(Writer out, Lanes lanes, long fromMs, long toMs) {
-        return out.u8(5).choice(lanes).varint(fromMs).varint(toMs);
-    }
-
-    static Writer writeFed(Writer out, Bridge bridge, long fromMs, long toMs) {
-        out.u8(8).choice(bridge.lane()).text(bridge.name()).varint(bridge.oneOf());
-        return out.varint(fromMs).varint(toMs);
-    }
-
-    static Writer writeClock(Writer out, long tape, long atMs, long aheadMs, boolean wasRunning) {
-        return out.u8(6).u64(tape).varint(atMs).varint(atMs + aheadMs).bool(wasRunning);
-    }
-
     static Writer writeStop(Writer out, long stoppedAtMs, long atMs) {
         return out.u8(7).varint(stoppedAtMs).varint(atMs);
     }
 
-    static Note read(Reader in) {
-        return switch (in.u8()) {
-            case 1 ->
-                new Audio(new Frame(
-                        in.varint(),
-                        in.varint(),
-                        in.bool(),
-                        in.varint(),
-                        in.count(),
-                        1000 * in.varint(),
-                        Lane.A,
-                        0,
-                        in.bytes()));
+    static Writer writeClock(Writer out, long tape, long atMs, long aheadMs) {
+        return out.u8(10)
+                .bytes(new Writer()
+                        .u64(tape)
+                        .varint(atMs)
+                        .varint(atMs + aheadMs)
+                        .toBytes());
+    }
+
+    static Writer writeReport(Writer out, AirReport report, long atMs) {
+        return out.u8(11).bytes(report.write(new Writer().varint(atMs)).toBytes());
+    }
+
+    static Writer writeUnflagged(Writer out, FrameBuffer frame, long capturedAtUs) {
+        return out.u8(12).bytes(writeAudio(new Writer(), frame, capturedAtUs).toBytes());
+    }
+
+    static Note read(Reader whole) {
+        int kind = whole.u8();
+        Reader in = kind >= FIRST_SIZED_KIND ? new Reader(whole.bytes()) : whole;
+        return switch (kind) {
+            case 0 -> throw new MalformedException("a note of no kind");
+            case 1 -> readAudio(in);
             case 2 -> new Holder(in.varint(), in.text());
             case 3 -> new Watch(Lanes.EITHER, in.varint(), in.varint());
             case 4 -> new Setback(in.varint());
             case 5 -> new Watch(in.choice(Lanes.values()), in.varint(), in.varint());
             case 6 -> {
-                long tape = in.u64();
-                long atMs = in.varint();
-                yield new Clock(tape, atMs, in.varint() - atMs, in.bool());
+                Clock clock = readClock(in, false);
+                in.skip(1);
+                yield clock;
             }
             case 7 -> new Stop(in.varint(), in.varint());
-            case 8 -> new Watch(new Bridge(in.choice(Lane.values()), in.text(), in.count()), in.varint(), in.varint());
+            case 8 -> {
+                in.skip(1); // the bridge's lane, its name, and how many that lane had
+                var _ = in.text();
+                var _ = in.count();
+                yield new Watch(Lanes.NEITHER, in.varint(), in.varint());
+            }
             case 9 -> new Age(Mark.read(in), in.varint());
-            default -> throw new MalformedException("unknown note");
+            case 10 -> readClock(in, true);
+            case 11 -> {
+                long atNs = in.varint() * Timing.MS;
+                yield new Report(AirReport.read(in, atNs));
+            }
+            case 12 -> {
+                in.skip(1);
+                yield new Unflagged(readAudio(in));
+            }
+            default -> new Unknown(kind);
         };
+    }
+
+    /** The frame of an {@link Audio} or an {@link Unflagged}, and null for any other note. */
+    static @Nullable Audio audioOf(Note note) {
+        return note instanceof Unflagged(Audio audio) ? audio : note instanceof Audio audio ? audio : null;
+    }
+
+    /** Whether these notes of one piece are of format 3 or later. Earlier ones' frames are cut at the stop's date. */
+    static boolean areFlagged(List<Note> notes) {
+        return notes.stream().anyMatch(note -> note instanceof Clock clock && clock.hasFlaggedFrames());
+    }
+
+    private static Audio readAudio(Reader in) {
+        return new Audio(new Frame(
+                in.varint(),
+                in.varint(),
+                in.bool(),
+                in.varint(),
+                in.count(),
+                1000 * in.varint(),
+                Lane.A,
+                0,
+                in.bytes()));
+    }
+
+    private static Clock readClock(Reader in, boolean hasFlaggedFrames) {
+        long tape = in.u64();
+        long atMs = in.varint();
+        return new Clock(tape, atMs, in.varint() - atMs, hasFlaggedFrames);
     }
 }

@@ -2,8 +2,9 @@ package com.stagecast.relay.recorder.piece;
 
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.recording.Ending;
+import com.stagecast.relay.media.recording.AirReport;
 import com.stagecast.relay.protocol.listen.Mark;
-import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -22,15 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One recording's folder in the store. A piece holds some seconds of one recorder's {@link Note}s: the format's number, the notes, and a CRC-32C.
- * Its name begins with the mark of its lowest frame, so pieces can be merged in the order of their names.
+ * Its name begins with the mark of its lowest frame that is not of a stage, so pieces can be merged in the order of their names.
  */
 public final class Pieces {
     public static final Comparator<Mark> IN_ORDER =
             Comparator.comparingLong(Mark::grant).thenComparingLong(Mark::sequence);
 
     private static final int FORMAT = 1;
-    /** It adds several kinds of note to the first. */
-    private static final int PIECE_FORMAT = 2;
+    /** Each has added kinds of note to the one before. */
+    private static final int PIECE_FORMAT = 3;
 
     private static final String PIECE = ".piece";
     private static final String RECEIPT = ".handed-in";
@@ -47,7 +48,7 @@ public final class Pieces {
         this(store, recording, 0);
     }
 
-    /** Reading leaves out the frames of all grants up to this catalog version. */
+    /** Reading leaves out the frames and the reports of the time up to this catalog version. */
     public Pieces(Store store, Recording recording, long afterVersion) {
         this.afterVersion = afterVersion;
         this.store = store;
@@ -65,20 +66,21 @@ public final class Pieces {
     /** The name follows from the notes, so a second try replaces the first with the same. It returns the key. */
     public String add(String recorder, byte[] notes) throws IOException {
         Mark lowest = Mark.LAST;
-        long watchedToMs = 0;
+        long untilMs = 0;
         for (Reader in = new Reader(notes); in.remaining() > 0; ) {
-            switch (Note.read(in)) {
-                case Note.Audio(Frame frame) -> lowest = lowest.isAfter(Mark.of(frame)) ? Mark.of(frame) : lowest;
-                case Note.Watch watch -> watchedToMs = watch.toMs();
-                case Note.Setback _ -> lowest = Mark.NONE;
-                case Note.Age _, Note.Holder _, Note.Clock _, Note.Stop _ -> {}
+            Note note = Note.read(in);
+            Note.Audio audio = Note.audioOf(note);
+            if (audio != null && !Track.is(audio.frame().grant()) && lowest.isAfter(Mark.of(audio.frame()))) {
+                lowest = Mark.of(audio.frame());
             }
+            lowest = note instanceof Note.Setback ? Mark.NONE : lowest;
+            untilMs = note instanceof Note.Clock clock ? clock.atMs() : untilMs;
         }
         lowest = lowest.equals(Mark.LAST) ? Mark.NONE : lowest; // it may name the holder of later frames
         Writer piece = new Writer().u8(PIECE_FORMAT).raw(notes);
         long sum = seal(piece);
         String name = HEX.toHexDigits(lowest.grant()) + HEX.toHexDigits(lowest.sequence());
-        String key = folder + "/" + name + "-" + recorder + "-" + watchedToMs + "-" + sum + PIECE;
+        String key = folder + "/" + name + "-" + recorder + "-" + untilMs + "-" + sum + PIECE;
         store.put(key, out -> out.write(piece.array(), 0, piece.length()));
         return key;
     }
@@ -110,7 +112,7 @@ public final class Pieces {
                 HexFormat.fromHexDigitsToLong(key, at, at + 16), HexFormat.fromHexDigitsToLong(key, at + 16, at + 32));
     }
 
-    /** A damaged piece has no notes, so the time that it covers counts as unwatched by its recorder. */
+    /** A damaged piece has no notes, so the file lacks whatever only it had. */
     public List<Note> read(String key) throws IOException {
         byte[] piece = store.get(key);
         if (piece == null) {
@@ -130,32 +132,26 @@ public final class Pieces {
         if (in == null) {
             return List.of();
         }
-        if (in.u8() > PIECE_FORMAT) {
+        boolean isOfLaterRelease = in.u8() > PIECE_FORMAT;
+        List<Note> notes = new ArrayList<>();
+        while (!isOfLaterRelease && in.remaining() > 0) {
+            notes.add(Note.read(in));
+            isOfLaterRelease = notes.getLast() instanceof Note.Unknown;
+        }
+        if (isOfLaterRelease) {
             throw new IOException(store.locate(key) + " is of a later release. Upgrade this recorder");
         }
-        List<Note> notes = new ArrayList<>();
-        while (in.remaining() > 0) {
-            notes.add(Note.read(in));
+        if (!readsAll()) {
+            notes.removeIf(this::isOfEarlierRun);
         }
-        notes.removeIf(note -> note instanceof Note.Audio(Frame frame) && frame.grant() <= afterVersion);
         return notes;
     }
 
-    /** The lowest frame of these pieces, if they have any. */
-    public @Nullable Frame firstFrame(List<String> keys) throws IOException {
-        Frame first = null;
-        for (String key : keys) {
-            if (first != null && lowestOf(key).isAfter(Mark.of(first))) {
-                break;
-            }
-            for (Note note : read(key)) {
-                if (note instanceof Note.Audio(Frame frame)
-                        && (first == null || Mark.of(first).isAfter(Mark.of(frame)))) {
-                    first = frame;
-                }
-            }
-        }
-        return first;
+    private boolean isOfEarlierRun(Note note) {
+        Note.Audio audio = Note.audioOf(note);
+        return audio != null
+                ? audio.floorGrant() <= afterVersion
+                : note instanceof Note.Report(AirReport report) && report.version() <= afterVersion;
     }
 
     /** Leaves a marker that outlasts the pieces. It bears the recorder's name, since a folder cannot take one key from two at once. */

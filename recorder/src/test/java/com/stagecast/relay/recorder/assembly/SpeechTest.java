@@ -6,20 +6,18 @@ import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.speak.Talking;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
-import com.stagecast.relay.recorder.piece.Note;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SpeechTest {
     private static final byte[] SOUND = {0x78, 1, 2};
 
-    private final Speech speech = new Speech();
+    private final Speech speech = new Speech(Map.of(1L, Names.STAGE, 2L, "cy"));
     private long nowMs;
 
     @Test
     void aStagesVoicesGetTurnsThatOverlapAndALoneSpeakerCannotPassForOthers() {
-        speech.onHolder(new Note.Holder(1, Names.STAGE));
-        speech.onHolder(new Note.Holder(2, "cy"));
 
         play(1, Talking.add(SOUND, List.of("ann")));
         play(1, Talking.add(SOUND, List.of("ann", "bo")));

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.recording.Ending;
 import com.stagecast.relay.core.recording.RecordingFile;
+import com.stagecast.relay.media.recording.AirReport;
+import com.stagecast.relay.media.recording.Point;
+import com.stagecast.relay.media.recording.Run;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.assembly.Assembly;
 import com.stagecast.relay.recorder.assembly.Clearing;
@@ -36,21 +40,49 @@ class PiecesTest {
     Path folder;
 
     @Test
-    void aPieceOfFormatTwoKeepsItsBytes() throws IOException {
+    void aPieceOfFormatThreeKeepsItsBytes() throws IOException {
         Pieces pieces = new Pieces(new FolderStore(folder), RECORDING);
-        Writer notes = Note.writeWatch(Note.writeHolder(new Writer(), 7, "ann"), Note.Lanes.BOTH, 1, 2);
-        Note.writeAudio(
-                notes, new FrameBuffer().set(new Frame(7, 3, true, 0, 20_000, 0, Lane.A, 0, new byte[] {0x78})), 9);
-
+        Run run = new Run(7, 3, 4, 100 * Timing.MS, 140 * Timing.MS, true);
+        AirReport report = new AirReport(
+                5,
+                Lane.B,
+                6,
+                "",
+                1,
+                8,
+                Point.ofCatalog(5),
+                new Point(6, 2),
+                90 * Timing.MS,
+                100 * Timing.MS,
+                List.of(run));
+        Writer notes = Note.writeHolder(Note.writeClock(new Writer(), 1, 2, 3), 7, "ann");
+        Note.writeReport(notes, report, 100);
+        FrameBuffer frame = new FrameBuffer().set(new Frame(7, 3, true, 0, 20_000, 0, Lane.A, 0, new byte[] {0x78}));
+        Note.writeUnflagged(Note.writeAudio(notes, frame, 9), frame, 9);
         pieces.add("a", notes.toBytes());
 
         String key = pieces.list(List.of()).getFirst();
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve(key))))
-                .startsWith("02" + "020703616e6e" + "05020102" + "0107030100a09c01090178");
+                .startsWith("03" + "0a0a00000000000000010205" + "020703616e6e"
+                        + "0b1364050106000108000506020a01070301017850" + "0107030100a09c01090178"
+                        + "0c0b0107030100a09c01090178");
         assertThat(pieces.lowestOf(key)).isEqualTo(new Mark(7, 3));
         assertThat(pieces.read(key))
-                .hasSize(3)
-                .startsWith(new Note.Holder(7, "ann"), new Note.Watch(Note.Lanes.BOTH, 1, 2));
+                .hasSize(5)
+                .startsWith(new Note.Clock(1, 2, 3, true), new Note.Holder(7, "ann"), new Note.Report(report));
+    }
+
+    @Test
+    void aKindOfNoteThatALaterReleaseAddsIsShippedAndIsNotLeftOutOfAFile() throws IOException {
+        Store store = new FolderStore(folder);
+        Pieces pieces = new Pieces(store, RECORDING);
+        String key = pieces.add(
+                "a", withFrame(new Writer().u8(99).text("a caption"), 7).toBytes());
+        pieces.handIn("a");
+        pieces.handIn("b");
+
+        assertThat(pieces.lowestOf(key)).isEqualTo(new Mark(7, 1));
+        assertThatThrownBy(() -> Assembly.make(store, RECORDING)).hasMessageContaining("Upgrade this recorder");
     }
 
     @Test
@@ -106,8 +138,12 @@ class PiecesTest {
     void anAssemblerThatRestartsAfterThePiecesHaveGoneLeavesItsFileAlone() throws IOException {
         Store store = new FolderStore(folder);
         Pieces pieces = new Pieces(store, RECORDING);
-        pieces.add(
-                "a", Note.writeWatch(new Writer(), Note.Lanes.BOTH, 1000, 4000).toBytes());
+        Writer notes = new Writer();
+        for (Lane lane : Lane.values()) {
+            Note.writeReport(
+                    notes, new AirReport(5, lane, 6, "", 1, 8, Point.ofCatalog(5), Point.END, 0, 0, List.of()), 2000);
+        }
+        pieces.add("a", notes.toBytes());
         pieces.handIn("a");
         pieces.handIn("b");
         RecordingFile first = Assembly.make(store, RECORDING).file();

@@ -44,7 +44,7 @@ public interface ListenerEvents {
     default void onSpeakerNamed(long grant, String participant) {}
 
     /**
-     * Whether a stage is to come voice by voice, to {@link #onVoice}, and not as the relay's mix. A main or recorded room's comes mixed all the
+     * Whether a stage is to come voice by voice, to {@link #onVoice}, and not as the relay's mix. A main room's comes mixed all the
      * same, unless the token is a speaker's. It is asked once.
      */
     default boolean wantsVoices() {

@@ -212,7 +212,7 @@ public final class SpeakerMachine implements Machine {
     /** In place of {@link #send}, for a frame that cannot be sent. It uses up its number, so that a recording shows the loss. */
     public void skipLost() {
         if (grant() != 0) {
-            take.skip(grant, place.base());
+            take.skip(grant, place.base(), env.nowNs());
         }
     }
 
@@ -371,7 +371,7 @@ public final class SpeakerMachine implements Machine {
         awaitsToken = false;
         if (!ended) {
             ended = true;
-            sendToBoth(SpeakMessage.GOODBYE.start(out));
+            sendToBoth(take.sent().write(SpeakMessage.GOODBYE.start(out)));
         }
     }
 
@@ -461,7 +461,8 @@ public final class SpeakerMachine implements Machine {
                                 defers,
                                 hearing != null,
                                 place.isAlone(lane, rests, nowNs),
-                                offer));
+                                offer,
+                                take.sent()));
     }
 
     private boolean isLateAtBrokers() {
@@ -544,12 +545,12 @@ public final class SpeakerMachine implements Machine {
             }
             case REFUSED -> {
                 Reason reason = in.choice(Reason.values());
-                line.onRefused();
                 if (reason == Reason.REPLACED && place.onReplaced(lines.indexOf(line), env.nowNs())) {
                     end(reason);
                 } else {
                     onRefused(reason);
                 }
+                line.onRefused(); // afterwards, so that this broker gets any goodbye too
             }
             default -> throw new MalformedException("not a message from a broker");
         }

@@ -1,5 +1,6 @@
 package com.stagecast.relay.sdk.speak;
 
+import com.stagecast.relay.protocol.speak.Sent;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 
@@ -13,6 +14,10 @@ final class Take {
     private long nextMediaUs = -1;
     private long lastGrant;
     private long lastBase;
+    private long sentGrant;
+    private long firstSent;
+    private long lastSent;
+    private long sentUntilNs;
 
     Take(long firstCount) {
         nextCount = firstCount;
@@ -20,6 +25,10 @@ final class Take {
 
     long nextCount() {
         return nextCount;
+    }
+
+    Sent sent() {
+        return new Sent(sentGrant, firstSent, lastSent, Math.max(0, sentUntilNs / 1000));
     }
 
     long mediaUs(long captureNs) {
@@ -32,10 +41,9 @@ final class Take {
     }
 
     /** A frame is lost before it is sent. It uses up its count, and the next does not claim to start the take. */
-    void skip(long grant, long base) {
-        lastGrant = grant;
-        lastBase = base;
-        nextCount++;
+    void skip(long grant, long base, long nowNs) {
+        sentUntilNs = nowNs;
+        use(grant, base, nextCount);
     }
 
     /** The next frame starts another. */
@@ -52,11 +60,21 @@ final class Take {
             int durationUs,
             long captureNs,
             int level) {
+        boolean starts = use(grant, base, count);
+        nextMediaUs = mediaUs + durationUs;
+        sentUntilNs = captureNs + durationUs * 1000L;
+        return new Frame(grant, base + count, starts, mediaUs, durationUs, captureNs, Lane.A, level, payload);
+    }
+
+    /** Says whether that count starts a take. */
+    private boolean use(long grant, long base, long count) {
         boolean starts = grant != lastGrant || base != lastBase;
         lastGrant = grant;
         lastBase = base;
         nextCount = count + 1;
-        nextMediaUs = mediaUs + durationUs;
-        return new Frame(grant, base + count, starts, mediaUs, durationUs, captureNs, Lane.A, level, payload);
+        sentGrant = grant;
+        firstSent = starts ? base + count : firstSent;
+        lastSent = starts ? base + count : Math.max(lastSent, base + count);
+        return starts;
     }
 }

@@ -6,6 +6,7 @@ import static com.stagecast.relay.system.recording.Taping.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
@@ -16,8 +17,8 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -185,7 +186,6 @@ class RecordedTimeTest {
     }
 
     @Test
-    @KnownIssue("the last frame")
     void norDoTheyRecordPastTheStopIfTheyAreToldItLateThen() throws IOException {
         long startNs = taping.cluster.world().nowNs();
         taping.open();
@@ -196,7 +196,6 @@ class RecordedTimeTest {
     }
 
     @Test
-    @KnownIssue("the furthest that a frame is from its place")
     void norDoTheyMoveSpeechIfTheyAreToldItLateForLonger() throws IOException {
         tellTheRecordersTheTimeLate();
         long startNs = taping.cluster.world().nowNs();
@@ -250,7 +249,6 @@ class RecordedTimeTest {
     }
 
     @Test
-    @KnownIssue("frames in the file")
     void norIfTheRegistryWasCutOffUntilThen() throws IOException {
         Taping.Caster ann = taping.open();
         List<Node> registry = taping.cluster.layout().nodes(Role.REGISTRY, "");
@@ -316,22 +314,22 @@ class RecordedTimeTest {
     }
 
     @Test
-    void norDoThoseThatAreKilledBeforeACutOffRegistryCanTellThem() throws IOException {
-        Taping.Caster ann = taping.open();
+    void aStopThatCannotReachTheBrokersIsNotAnsweredAndARepeatOfItIs() throws IOException {
+        taping.open();
         taping.run(4 * SECOND);
         List<Node> registry = taping.cluster.layout().nodes(Role.REGISTRY, "");
-        long stopNs = taping.cluster.world().nowNs();
-        taping.cluster.call("stop", new Write.StopRecording(ROOM), _ -> {});
+        List<Object> answers = new ArrayList<>();
+        taping.cluster.call("stop", new Write.StopRecording(ROOM), answers::add);
         cutOff(registry);
-        taping.run(8 * SECOND);
-        ann.talking = false;
-        taping.run(SECOND);
-        taping.recorders.forEach(taping.cluster.fleet()::kill);
-        heal(registry);
-        taping.run(2 * SECOND);
-        taping.recorders.forEach(taping.cluster.fleet()::start);
+        taping.run(9 * SECOND);
+        assertThat(answers).noneMatch(Answer.Ok.class::isInstance);
 
-        assertThat(taping.captures(taping.await(State.FINISHED)).getLast()).isCloseTo(stopNs, within(25 * MS));
+        heal(registry);
+        long healedNs = taping.cluster.world().nowNs();
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+        long answeredNs = taping.cluster.world().nowNs();
+
+        assertThat(taping.captures(taping.await(State.FINISHED)).getLast()).isBetween(healedNs - 25 * MS, answeredNs);
     }
 
     private void cutOff(List<Node> some) {
@@ -386,6 +384,28 @@ class RecordedTimeTest {
         }
 
         assertThatItStopsInTime(startNs);
+    }
+
+    @Test
+    void aBrokerThatIsCutOffAtTheStopLeavesTheFileWholeWithNothingFromAfterTheAnswer() throws IOException {
+        Address ann = taping.open().device.address();
+        taping.run(3 * SECOND);
+        Address apart = taping.cluster.node("broker-a1").node().addressOf(Role.BROKER);
+        long calledNs = taping.cluster.world().nowNs();
+        taping.cluster.world().setNetwork((from, to, _, arrive) -> {
+            boolean isCut =
+                    List.of(from, to).contains(apart) && !List.of(from, to).contains(ann);
+            if (!isCut || taping.cluster.world().nowNs() >= calledNs + 400 * MS) {
+                arrive.accept(MS / 10);
+            }
+        });
+
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+        long answeredNs = taping.cluster.world().nowNs();
+
+        RecordingInfo info = taping.await(State.FINISHED);
+        assertThat(taping.captures(info).getLast()).isBetween(calledNs + 380 * MS, answeredNs);
+        assertThat(info.file().whole()).as("%s", taping.indexOf(info)).isTrue();
     }
 
     @Test

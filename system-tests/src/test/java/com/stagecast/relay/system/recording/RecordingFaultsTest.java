@@ -366,10 +366,11 @@ class RecordingFaultsTest {
 
         assertThat(taping.captures(info)).hasSizeBetween(got - 1, got);
         assertThat(info.file().whole()).isFalse();
-        assertThat(info.file().unwatchedMs()).isBetween(1000L, 2500L);
+        assertThat(info.file().missingFrames())
+                .isEqualTo(taping.sent.size() - taping.captures(info).size());
     }
 
-    /** They get Ann's last frame as the brokers repeat it, or with a cue the rest of her turn. */
+    /** They get the end of Ann's turn, or with a cue the rest of it. */
     @ParameterizedTest
     @ValueSource(longs = {0, 4000})
     void recordersThatStartAfterAHandOffNameTheSpeakerBeforeIt(long cueMs) throws IOException {
@@ -394,12 +395,25 @@ class RecordingFaultsTest {
         Taping taping = new Taping(6, 2);
         taping.recorders.forEach(taping.cluster.fleet()::pause);
         Taping.Caster ann = taping.open();
-        taping.cluster.world().runUntil(() -> taping.sent.size() == 5, SECOND);
+        taping.cluster.world().runUntil(() -> taping.sent.size() == 100, 3 * SECOND);
         taping.recorders.forEach(taping.cluster.fleet()::resume);
         taping.run(2 * SECOND);
         taping.end(ann);
 
         assertThat(taping.await(State.FINISHED).file().missingFrames()).isPositive();
+    }
+
+    @Test
+    void thoseOfARecordingsFirstSecondAreSentAgain() throws IOException {
+        Taping taping = new Taping(6, 2);
+        taping.recorders.forEach(taping.cluster.fleet()::pause);
+        Taping.Caster ann = taping.open();
+        taping.cluster.world().runUntil(() -> taping.sent.size() == 5, SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::resume);
+        taping.run(2 * SECOND);
+        taping.end(ann);
+
+        taping.assertWhole();
     }
 
     @Test

@@ -127,16 +127,18 @@ class RestoredRecordingTest {
         finishAndRestore(Backup.WHILE_IT_RUNS);
         taping.recorders.forEach(taping.cluster.fleet()::kill);
         Taping.Caster bob = taping.giveFloor(ROOM, "bob");
+        taping.sent.clear();
         taping.run(2 * SECOND);
         bob.talking = false;
         taping.run(4 * SECOND);
+        int unseen = taping.sent.size();
         taping.recorders.forEach(taping.cluster.fleet()::start);
         taping.run(2 * SECOND);
         Taping.Caster cy = taping.giveFloor(ROOM, "cy");
         taping.run(2 * SECOND);
         taping.end(cy);
 
-        assertThat(taping.await(State.FINISHED).file().unwatchedMs()).isGreaterThanOrEqualTo(2000);
+        assertThat(taping.await(State.FINISHED).file().missingFrames()).isEqualTo(unseen);
     }
 
     /** One recorder sleeps through the end, so its part of the old copy reaches the store after the restore. */

@@ -82,7 +82,7 @@ class WholeAfterOneFaultTest {
         assertThat(info.file().whole()).as("whole: %s", taping.indexOf(info)).isTrue();
     }
 
-    /** To those who are left, this looks like {@link WholeNeedsProofTest#wordsThatOneCellHeardFromACutOffBrokerAreUnwatched}. */
+    /** To those who are left, this looks like {@link WholeNeedsProofTest#wordsThatOneCellHeardFromACutOffBrokerAreReported}. */
     @Test
     @KnownIssue("whole:")
     void alsoIfABrokerAndABridgeDieWhileTheHolderIsAway() throws IOException {

@@ -23,7 +23,6 @@ import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -42,12 +41,13 @@ class WholeNeedsProofTest {
 
     @ParameterizedTest
     @ValueSource(longs = {600, 10_000})
-    void aTurnThatOnlyTheLaneWhichTheRecordersLackHasCarriedIsUnwatched(long turnMs) throws IOException {
+    void aTurnThatOnlyTheLaneWhichTheRecordersLackHasCarriedIsCounted(long turnMs) throws IOException {
         RecordingInfo info = recordATurnWithoutLaneA(turnMs, true);
 
         assertThat(taping.captures(info)).hasSizeLessThan(taping.sent.size());
         assertThat(info.file().whole()).isFalse();
-        assertThat(info.file().unwatchedMs()).isPositive().isGreaterThan(turnMs - 1000);
+        assertThat(info.file().missingFrames())
+                .isEqualTo(taping.sent.size() - taping.captures(info).size());
     }
 
     @Test
@@ -77,10 +77,11 @@ class WholeNeedsProofTest {
 
     @ParameterizedTest
     @ValueSource(longs = {100, 1500})
-    void lastWordsThatOnlyACutOffBrokerHasCarriedAreUnwatched(long grantAfterMs) throws IOException {
+    void lastWordsThatOnlyACutOffBrokerHasCarriedAreCounted(long grantAfterMs) throws IOException {
         Taping.Caster ann = taping.open();
         Taping.Caster bo = taping.new Caster(ROOM, "bo");
         taping.run(4 * SECOND);
+        int saidBefore = taping.sent.size();
         List<Address> apart = List.of(
                 ann.device.address(), taping.cluster.node("broker-a1").node().addressOf(Role.BROKER));
         cut((from, to) -> apart.contains(from) != apart.contains(to));
@@ -91,7 +92,9 @@ class WholeNeedsProofTest {
         taping.run(5 * SECOND);
         taping.end(bo);
 
-        assertThat(taping.await(State.FINISHED).file().unwatchedMs()).isGreaterThan(500);
+        assertThat(taping.await(State.FINISHED).file().missingFrames())
+                .isGreaterThanOrEqualTo(taping.cluster.node("broker-a1").counter("frames_admitted_total") - saidBefore)
+                .isGreaterThan(25);
     }
 
     enum Bridge {
@@ -100,10 +103,10 @@ class WholeNeedsProofTest {
         STAYS_DOWN
     }
 
-    /** The broker's successor asks each bridge what it has passed on, and only the third cell's knows. */
+    /** Only the third cell's bridge knows. If it cannot count the frames, their time is unwatched. */
     @ParameterizedTest
     @EnumSource
-    void wordsThatOneCellHeardFromACutOffBrokerAreUnwatched(Bridge fate) throws IOException {
+    void wordsThatOneCellHeardFromACutOffBrokerAreReported(Bridge fate) throws IOException {
         SimCluster cluster = taping.cluster;
         Taping.Caster ann = taping.open();
         Set<Long> heard = listen();
@@ -132,7 +135,11 @@ class WholeNeedsProofTest {
 
         taping.captures(info).forEach(heard::remove);
         assertThat(heard).as("what the file lacks").hasSizeGreaterThan(20);
-        assertThat(info.file().unwatchedMs()).isGreaterThan(400);
+        if (fate == Bridge.ANSWERS) {
+            assertThat(info.file().missingFrames()).isEqualTo(heard.size());
+        } else {
+            assertThat(info.file().unwatchedMs()).isGreaterThan(400);
+        }
     }
 
     /** Seats a listener in the third cell, and gathers the capture times of what it hears. */
@@ -284,7 +291,6 @@ class WholeNeedsProofTest {
     }
 
     @Test
-    @KnownIssue("missing frames")
     void aReturningHoldersFirstWordsAreCountedIfItDropsThemItself() throws IOException {
         Taping.Caster back = leaveAndComeBack();
         back.isStalled = true;

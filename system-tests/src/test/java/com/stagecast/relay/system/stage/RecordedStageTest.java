@@ -22,7 +22,6 @@ import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.sim.SimProcess;
-import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import io.github.jaredmdobson.concentus.OpusDecoder;
 import java.io.ByteArrayInputStream;
@@ -35,6 +34,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordedStageTest {
+    /** A file begins and ends within a frame of its speech, and its first frame has yet to reach its level. */
+    private static final long EDGES_MS = 40;
+
     @Test
     void aStagesRecordingIsWholeThroughTheLossOfAMixerAndARecorderAndNamesItsVoices() throws Exception {
         Booth booth = new Booth(1);
@@ -66,7 +68,7 @@ class RecordedStageTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     @Slow
-    void noVoiceIsAbsentFromTheFileForOver500MsAndTheRoomFallsSilentWithinASecond(long seed) throws Exception {
+    void noVoiceIsAbsentFromTheFileAndTheRoomFallsSilentWithinASecond(long seed) throws Exception {
         Map<String, Integer> tones = Map.of("ann", 300, "bo", 700, "game", 1700);
         Booth booth = new Booth(seed);
         SimCluster cluster = booth.cluster;
@@ -96,7 +98,7 @@ class RecordedStageTest {
         for (int hz : tones.values()) {
             assertThat(longestAbsenceMs(storage.objects().get(info.file().audio()), hz))
                     .as("of %d Hz", hz)
-                    .isLessThanOrEqualTo(500);
+                    .isLessThanOrEqualTo(EDGES_MS);
         }
     }
 
@@ -189,39 +191,41 @@ class RecordedStageTest {
     }
 
     @Test
-    void speechThatNoMixerWasThereForMakesTheFileNotWhole() throws Exception {
+    void speechThatNoMixerWasThereForIsInTheFile() throws Exception {
         Booth booth = new Booth(1);
-        record(booth);
         booth.new Caster("ann", 400);
         booth.stage("ann");
+        booth.run(1000);
+        SimStorage storage = record(booth);
         booth.run(3000);
+
         booth.cluster.nodes(Role.BROKER).forEach(broker -> broker.mixerWorkers().setStalled(true));
         booth.run(6000);
 
-        assertThat(finishRecording(booth).file().unwatchedMs())
-                .as("the time without proof")
-                .isBetween(2500L, 4500L);
+        RecordingInfo info = finishRecording(booth);
+        assertThat(info.file().whole()).isTrue();
+        assertThat(longestAbsenceMs(storage.objects().get(info.file().audio()), 400))
+                .isLessThanOrEqualTo(EDGES_MS);
     }
 
     @Test
-    void aListenerHearsNoVoiceThatAWholeFileLacks() throws Exception {
+    void aVoiceThatIsTooLateForTheMixIsInTheFile() throws Exception {
         Booth booth = new Booth(1);
         SimStorage storage = record(booth);
         booth.run(1000);
 
-        assertFileHasTheLateVoiceIfHeard(booth, storage, new Fan(booth.cluster));
+        assertFileHasTheLateVoice(booth, storage, new Fan(booth.cluster));
     }
 
     @Test
-    @KnownIssue("heard, and not in a whole file")
-    void norDoesOneWhoJoinedBeforeTheRecordingBegan() throws Exception {
+    void alsoIfItsListenerJoinedBeforeTheRecordingBegan() throws Exception {
         Booth booth = new Booth(1);
         Fan fan = new Fan(booth.cluster);
 
-        assertFileHasTheLateVoiceIfHeard(booth, record(booth), fan);
+        assertFileHasTheLateVoice(booth, record(booth), fan);
     }
 
-    private static void assertFileHasTheLateVoiceIfHeard(Booth booth, SimStorage storage, Fan fan) throws Exception {
+    private static void assertFileHasTheLateVoice(Booth booth, SimStorage storage, Fan fan) throws Exception {
         booth.new Caster("ann", 400);
         booth.new Caster("bo", 1000).ageNs = 200 * Timing.MS;
         booth.stage("ann", "bo");
@@ -230,11 +234,10 @@ class RecordedStageTest {
         RecordingInfo info = finishRecording(booth);
 
         assertThat(fan.frames).isGreaterThan(200);
-        assertThat(fan.voices.contains("bo")
-                        && info.file().whole()
-                        && longestAbsenceMs(storage.objects().get(info.file().audio()), 1000) > 1000)
-                .as("heard, and not in a whole file")
-                .isFalse();
+        assertThat(fan.voices).contains("bo");
+        assertThat(info.file().whole()).isTrue();
+        assertThat(longestAbsenceMs(storage.objects().get(info.file().audio()), 1000))
+                .isLessThan(1000);
     }
 
     /** A listener that can mix. */

@@ -309,6 +309,8 @@ public final class Calls {
             when state.fences().holderUnderCue(room) != null && room.stage().voice(removal.participant()) == null ->
                 awaitBrokers(call, room, 0);
             case Write.RemoveParticipant _ -> awaitBrokers(call, room, floor.grant());
+            // It is the brokers that say which frames a recording has.
+            case Write.StartRecording _, Write.StopRecording _ -> awaitBrokers(call, room, 0);
             case Write.CreateRoom _
             when endedNames.isInDoubt(room.name()) -> {
                 call.expire = () ->

@@ -101,11 +101,9 @@ public final class Audiences implements FrameSink {
         outlet.takers--;
     }
 
-    /** A recorded room's listeners get the mix, so that the file holds what they heard. */
     private boolean takesTracks(long id, Takes takes) {
         Room room = takes == Takes.TRACKS_UNLESS_MAIN ? mesh.catalog().room(id) : null;
-        return takes == Takes.TRACKS
-                || (room != null && !room.isMain() && room.options().recording() == 0);
+        return takes == Takes.TRACKS || (room != null && !room.isMain());
     }
 
     /** Frames are proof enough, and come sooner after a subscription than the bridges' word does. */
