@@ -9,17 +9,24 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Calls each socket of one HTTP thread once a second. They are dealt into a few groups, each with one timer, and what a
- * group has for the voice server's thread wakes that once.
+ * Calls each socket of one HTTP thread once a second. They are put into groups, each with one timer, and what a
+ * group has for the voice server's thread wakes that once. A group is filled before the next is begun, since the first socket
+ * that a thread serves after a sleep costs several times what the others do.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // a group's timer ends when the group is empty
 final class Seconds {
     private static final int GROUPS = 50;
 
+    /** About half a millisecond of each thread. */
+    private static final int FULL = 64;
+
+    /** From one group's moment in the second to the next group's. Any number of them are then spread well. */
+    private static final int STRIDE = 19;
+
     private final EventExecutor thread;
     private final Env voice;
+    private final long firstNs;
     private final List<List<Ticker>> groups = new ArrayList<>();
-    private int turn;
 
     interface Ticker {
         /** Returns false if it needs no more calls. Its errands are run on the voice server's thread. */
@@ -29,6 +36,7 @@ final class Seconds {
     Seconds(EventExecutor thread, Env voice) {
         this.thread = thread;
         this.voice = voice;
+        firstNs = thread.ticker().nanoTime();
         for (int i = 0; i < GROUPS; i++) {
             groups.add(new ArrayList<>());
         }
@@ -36,15 +44,19 @@ final class Seconds {
 
     /** Its first call comes within a second. */
     void add(Ticker ticker) {
-        turn = (turn + 1) % GROUPS;
-        groups.get(turn).add(ticker);
-        if (groups.get(turn).size() == 1) {
-            await(turn);
+        int group = 0;
+        for (int next = 1; next < GROUPS && groups.get(group).size() >= FULL; next++) {
+            group = groups.get(next).size() < groups.get(group).size() ? next : group;
+        }
+        groups.get(group).add(ticker);
+        if (groups.get(group).size() == 1) {
+            await(group);
         }
     }
 
     private void await(int group) {
-        long sinceNs = Math.floorMod(thread.ticker().nanoTime() - group * Timing.SECOND / GROUPS, Timing.SECOND);
+        long momentNs = firstNs + group * STRIDE * Timing.SECOND / GROUPS;
+        long sinceNs = Math.floorMod(thread.ticker().nanoTime() - momentNs, Timing.SECOND);
         thread.schedule(() -> tick(group), Timing.SECOND - sinceNs, TimeUnit.NANOSECONDS);
     }
 
