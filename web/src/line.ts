@@ -14,6 +14,9 @@ const HURRY_EVERY_MS = 1100;
 /** What such an answer may take beyond the usual round trip. */
 const ANSWER_MARGIN_MS = 150;
 
+/** A WebRTC listener dates no audio by the server's clock, so it asks only often enough to be seen to live. */
+const PLAYER_ASKS_EVERY = 3;
+
 /** What the server says about a session. */
 export interface Status {
   server: string;
@@ -106,6 +109,8 @@ export class Line {
   #messages = 0;
   #owesGreeting: boolean;
   #holdsAnswer = false;
+  #statuses = 0;
+  #asksEvery = 1;
   #hurriedMs = -Infinity;
   /** How much longer an answer may take if all the server's browsers ask at once. */
   #slackMs = 0;
@@ -217,6 +222,7 @@ export class Line {
     if (message.type === "end") {
       this.#end(new RelayError(message.reason, message.retryMs, message.elsewhere ?? undefined));
     } else if (message.type === "answer") {
+      this.#asksEvery = PLAYER_ASKS_EVERY;
       this.#events.onAnswer?.(message.sdp, message.session);
     } else if (message.type === "receipt") {
       this.#events.onReceipt(message.receipt);
@@ -232,7 +238,7 @@ export class Line {
       this.clock.onAnswer(Number(message.asked), message.heardMs, message.sentMs);
       this.#slackMs = message.slackMs ?? 0;
       // Asking in reply, rather than on a timer, goes on working in a background tab.
-      if (!this.#holdsAnswer) this.#ask();
+      if (this.#statuses++ % this.#asksEvery === 0 && !this.#holdsAnswer) this.#ask();
       this.#watch(this.#patienceMs);
       this.#otherMachines = message.otherMachines ?? this.#otherMachines;
       this.#events.onStatus({ ...message, otherMachines: this.#otherMachines });

@@ -12,7 +12,7 @@ const COVER_AFTER_MS = 300;
 const LEAVE_AFTER_MS = 700;
 
 /** A lost server's listeners all need new standbys, and each costs a TLS handshake. */
-const SPREAD_MS = 2000;
+const SPREAD_MS = 1500;
 const LONGEST_RETRY_MS = 30_000;
 
 /** The ends of a seat that its standby can make good. */

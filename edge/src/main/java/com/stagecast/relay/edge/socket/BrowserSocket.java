@@ -69,6 +69,7 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     private final Opener opener;
     private volatile @Nullable Channel channel;
+    private volatile @Nullable SocketOutput output;
     private volatile Statuses.@Nullable Question question;
     private volatile boolean standsBy;
     private volatile boolean answered;
@@ -106,6 +107,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     @Override
     void onOpen(ChannelHandlerContext context) {
         channel = context.channel();
+        output = new SocketOutput(context.channel());
     }
 
     @Override
@@ -312,16 +314,17 @@ final class BrowserSocket extends SocketHandler implements Client {
             stay.followStage();
         }
         boolean mustMove = status.mustMove() || (stay != null && stay.mustMove());
-        String report = Statuses.write(sockets, status, last, mustMove, !machines.equals(namedMachines));
+        byte[] framed = Framing.text(Statuses.write(sockets, status, last, mustMove, !machines.equals(namedMachines)));
         namedMachines = machines;
         SocketListener listener = session instanceof SocketListener each ? each : null;
         standsBy = listener != null && listener.standsBy();
         boolean waits = listener != null && !standsBy && !isUrgent; // audio or a beacon follows soon
         if (listener != null) {
-            listener.enclose(waits ? Framing.text(report) : null);
+            listener.enclose(waits ? framed : null);
         }
         if (!waits) {
-            Backlog.offer(channel(), new TextWebSocketFrame(report));
+            SocketOutput out = Objects.requireNonNull(output);
+            channel().eventLoop().execute(() -> out.write(Pen.ofThisThread(), framed));
         }
         if (listener != null) {
             listener.tend();

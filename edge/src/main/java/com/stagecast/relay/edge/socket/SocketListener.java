@@ -70,10 +70,13 @@ final class SocketListener implements SeatEvents, Session {
 
     /** Names a standby if the listener needs another. Call it about once a second. */
     void tend() {
-
         soundOut();
+        if (standby != null && sockets.voice.absences().mayBeStalling(standby.name())) {
+            return; // Another would cost a TLS handshake.
+        }
         Node other = handle().otherStandby(standby == null ? "" : standby.name(), sockets.signposts::hasUrl);
         if (other != null) {
+            sockets.env.counters().get("socket_standbys_named_total").increment();
             standby = other;
             nameStandby();
         } else if (handle().shouldMove()) {

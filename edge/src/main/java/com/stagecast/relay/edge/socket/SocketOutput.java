@@ -5,7 +5,7 @@ import io.netty.channel.Channel;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
-/** Where one listener's audio is written. Only {@link #enclose} may be called from another thread than the socket's. */
+/** Where one socket's audio or statuses are written. Only {@link #enclose} may be called from another thread than the socket's. */
 final class SocketOutput {
     private static final AtomicReferenceFieldUpdater<SocketOutput, byte[]> STATUS =
             AtomicReferenceFieldUpdater.newUpdater(SocketOutput.class, byte[].class, "status");

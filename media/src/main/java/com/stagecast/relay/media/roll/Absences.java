@@ -32,6 +32,9 @@ public final class Absences {
     /** Longer than a stall. Its listeners are leaving it by then. */
     private static final long GONE_AFTER_NS = 200 * Timing.MS;
 
+    /** Nearly all absences of a machine whose time is stolen are shorter. */
+    private static final long LONG_STALL_NS = 700 * Timing.MS;
+
     /** A server that has lost its listeners through a fault must not pass for a sound standby. */
     private static final long STAY_ON_ROLL_NS = 30 * Timing.SECOND;
 
@@ -128,6 +131,12 @@ public final class Absences {
     public boolean isGone(String server) {
         Absence absence = absent.get(server);
         return absence != null && absence.lastNs - absence.missedSinceNs >= GONE_AFTER_NS;
+    }
+
+    /** Whether it is absent, but may well be back before a new connection to another would be of use. */
+    public boolean mayBeStalling(String server) {
+        Absence absence = absent.get(server);
+        return absence != null && !absence.onlyGray && absence.lastNs - absence.missedSinceNs < LONG_STALL_NS;
     }
 
     /** How long datagrams wait in this server's socket, going by the calls. It takes two, since one bridge may be slow. */

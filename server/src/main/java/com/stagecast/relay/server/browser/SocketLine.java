@@ -28,6 +28,8 @@ final class SocketLine {
     /** Two clocks drift apart by at most one part in this many. */
     private static final int DRIFT = 1000;
 
+    private static final int PLAYER_ASKS_EVERY = 3;
+
     /** When its last status came, or it was opened. */
     long statusNs;
 
@@ -43,6 +45,8 @@ final class SocketLine {
     private final Events events;
     private final Channel channel;
     private long localMinusServerNs = Long.MIN_VALUE / 4;
+    private int statuses;
+    private int asksEvery = 1;
     private boolean closed;
 
     interface Events {
@@ -133,7 +137,13 @@ final class SocketLine {
                 localMinusServerNs =
                         Math.max(localMinusServerNs - (nowNs - statusNs) / DRIFT, provedNs - (nowNs - askedNs) / DRIFT);
                 statusNs = nowNs;
-                ask();
+                if (statuses++ % asksEvery == 0) {
+                    ask();
+                }
+                events.onText(this, message);
+            }
+            case "answer" -> {
+                asksEvery = PLAYER_ASKS_EVERY;
                 events.onText(this, message);
             }
             default -> events.onText(this, message);

@@ -19,7 +19,7 @@ public final class SocketListener extends WebListener implements SocketLine.Even
     private static final long COVER_AFTER_NS = 300 * Timing.MS;
     private static final long LEAVE_AFTER_NS = 700 * Timing.MS;
     private static final long SILENT_NS = 2500 * Timing.MS;
-    private static final long SPREAD_NS = 2 * Timing.SECOND;
+    private static final long SPREAD_NS = 1500 * Timing.MS;
     private static final int MOST_DOUBLINGS = 4;
     private static final long NEVER = Long.MAX_VALUE;
 

@@ -50,6 +50,18 @@ class StalledServersTest {
         assertThat(report.counters().get("voice.dtls_handshakes_total")).isEqualTo(BROWSERS);
     }
 
+    @Test
+    void norDoesAListenerOnWebSocketDialAnotherStandbyForAStallOfHalfASecond() {
+        String cell = CELL.replace("webrtc", "websocket");
+        Report calm = play(cell);
+        Report report = play(cell + fault("pause", 6, 0.5) + fault("pause", 10.3, 0.5) + fault("pause", 14.6, 0.5));
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.counters().get("voice.socket_standbys_named_total"))
+                .isEqualTo(calm.counters().get("voice.socket_standbys_named_total"))
+                .isGreaterThanOrEqualTo(BROWSERS);
+    }
+
     /** So the second loss finds a standby for everybody. */
     @Test
     void thoseWhoseServerOrStandbyHasDiedHaveAnotherWithinFourSeconds() {
