@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.cli.Main;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Claims.Access;
+import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.player.AudioInput;
 import com.stagecast.relay.player.AudioOutput;
 import com.stagecast.relay.player.Microphone;
@@ -12,8 +13,10 @@ import com.stagecast.relay.player.MicrophoneEvents;
 import com.stagecast.relay.player.Player;
 import com.stagecast.relay.player.PlayerEvents;
 import com.stagecast.relay.player.TokenSource;
+import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.FrameUse;
@@ -25,6 +28,9 @@ import com.stagecast.relay.testing.RealTime;
 import com.stagecast.relay.testing.Window;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -32,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -107,6 +114,65 @@ class PlayerEndToEndTest {
         await(() -> fan.state == ListenerState.ENDED);
         assertThat(fan.cause).isEqualTo(Cause.ROOM_ENDED);
         assertThat(fan.devicesOpen).hasValue(0);
+    }
+
+    @Test
+    void speakTakesRtpUntilItsRoomEnds() throws Exception {
+        operator.run("room", "create", "rtp");
+        operator.run("floor", "grant", "rtp", "caster");
+        InetSocketAddress port = RtpInput.parse(String.valueOf(FreePorts.forNodes(1)));
+        CompletableFuture<String> speaking = CompletableFuture.supplyAsync(
+                () -> operator.run("speak", "--room", "rtp", "--rtp", port.getPort()), Thread::startVirtualThread);
+        Phone fan = new Phone(token("rtp", "fan", Access.LISTENER));
+
+        Encoder encoder = new Encoder();
+        short[] block = Encoder.newBlock();
+        whistleInto(block, LOW_HZ);
+        Crystal crystal = new Crystal();
+        try (DatagramSocket socket = new DatagramSocket()) {
+            for (int i = 0; fan.tuner.blocksOf(LOW_HZ) < 50 && !speaking.isDone(); i++) {
+                Writer out = new Writer();
+                new RtpHeader(false, false, 97, i, 960 * i, 7).write(out);
+                out.raw(encoder.encode(block));
+                crystal.await(20);
+                socket.send(new DatagramPacket(out.array(), out.length(), port));
+            }
+        }
+        operator.run("room", "end", "rtp");
+
+        assertThat(speaking.join()).contains("On air.");
+    }
+
+    /** Its blocks come in real time, so only its clock shows that those of the high note are old. */
+    @Test
+    void aMicrophoneSendsNothingThatItsDeviceSaysIsOld() throws Exception {
+        operator.run("room", "create", "dated");
+        operator.run("floor", "grant", "dated", "ann");
+        AudioInput.Opener mouth = () -> new AudioInput() {
+            private final Crystal crystal = new Crystal();
+            private int blocks;
+
+            @Override
+            public void read(short[] block) {
+                crystal.await(20);
+                whistleInto(block, ++blocks % 30 < 20 ? LOW_HZ : HIGH_HZ);
+            }
+
+            @Override
+            public OptionalLong captureNs() {
+                return OptionalLong.of(System.nanoTime() - (blocks % 30 < 20 ? 0 : 1_000_000_000));
+            }
+
+            @Override
+            public void close() {}
+        };
+        started.push(Microphone.start(
+                dir.relayUrl(), token("dated", "ann", Access.SPEAKER), mouth, new MicrophoneEvents() {}));
+        Phone fan = new Phone(token("dated", "fan", Access.LISTENER));
+
+        fan.awaitNote(LOW_HZ);
+
+        assertThat(fan.tuner.blocksOf(HIGH_HZ)).isZero();
     }
 
     @Test
@@ -474,9 +540,7 @@ class PlayerEndToEndTest {
             @Override
             public void read(short[] block) {
                 crystal.await(20);
-                for (int i = 0; i < block.length; i++) {
-                    block[i] = (short) (10_000 * Math.sin(2 * Math.PI * hz * i / 48_000));
-                }
+                whistleInto(block, hz);
             }
 
             @Override
@@ -485,6 +549,12 @@ class PlayerEndToEndTest {
         Microphone microphone = Microphone.start(dir.relayUrl(), tokens, mouth, events);
         started.push(microphone);
         return microphone;
+    }
+
+    private static void whistleInto(short[] block, int hz) {
+        for (int i = 0; i < block.length; i++) {
+            block[i] = (short) (10_000 * Math.sin(2 * Math.PI * hz * i / 48_000));
+        }
     }
 
     private static TokenSource token(String room, String participant, Access access) {

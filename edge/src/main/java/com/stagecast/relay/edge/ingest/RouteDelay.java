@@ -24,6 +24,9 @@ final class RouteDelay implements Route {
     /** That of a report on the route at its quickest. */
     private long quickTransitNs;
 
+    /** Whether its packets fell behind between its last two reports, and its route did not. It is then believed until its next. */
+    private boolean losesCapture;
+
     private boolean restarted;
     private @Nullable Report last;
     private @Nullable Report unjudged;
@@ -38,14 +41,15 @@ final class RouteDelay implements Route {
             measuredOriginNs = delayNs - routeNs;
             return routeNs;
         }
-        measuredOriginNs = Math.min(measuredOriginNs, delayNs);
-        if (showsQueues()) { // whatever no answer has cleared may be the route's
-            return delayNs - measuredOriginNs;
-        }
         // No route is slower than a packet that has just come by it.
         routeNs = Math.min(routeNs, Math.max(0, delayNs - originNs));
+        measuredOriginNs = Math.min(measuredOriginNs, delayNs - routeNs);
+        if (answersChecks()) { // whatever no answer has cleared may be the route's
+            return delayNs - measuredOriginNs;
+        }
         if (unjudged != null) {
             judge(unjudged, delayNs - measuredOriginNs);
+            losesCapture = delayNs - routeNs - measuredOriginNs > RtpStream.BEHIND_NS && routeNs <= RtpStream.BEHIND_NS;
             measuredOriginNs = delayNs - routeNs;
             unjudged = null;
         }
@@ -54,6 +58,10 @@ final class RouteDelay implements Route {
 
     @Override
     public boolean showsQueues() {
+        return answersChecks() || losesCapture;
+    }
+
+    private boolean answersChecks() {
         return leastRoundTripNs != NONE;
     }
 

@@ -200,6 +200,46 @@ class RtpStreamTest {
                 .isEqualTo(3000);
     }
 
+    /** As ffmpeg does by WHIP too, it sends in bursts and only reports, every 5 s. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 15})
+    void norFromItsSecondReportOnIfItSendsReports(int every) {
+        IntToLongFunction arrivalMs = i -> (20L * i + 15L * (i / every)) / 85 * 85;
+        for (int i = 0; i < 3000; i += 225) {
+            report(i, arrivalMs.applyAsLong(i), arrivalMs.applyAsLong(i));
+            send(i, i + 225, arrivalMs);
+        }
+
+        assertThat(fresh().stream()
+                        .map(RtpStreamTest::number)
+                        .filter(number -> number >= 225)
+                        .distinct()
+                        .count())
+                .isEqualTo(3150 - 225);
+    }
+
+    @Test
+    void aQueueThatItsReportsWaitInKeepsItsAge() {
+        for (int i = 0; i < 3000; i += 250) {
+            report(i, 20L * i, 22L * i);
+            send(i, i + 250, n -> 22L * n);
+        }
+
+        assertThat(stale()).size().isZero();
+    }
+
+    /** It sends just what one does whose capture has tiny breaks. */
+    @Test
+    @KnownIssue("played late")
+    void anEncoderThatAnswersChecksAndIsTooSlowIsNotPlayedLate() {
+        for (int i = 0; i < 1000; i += 50) {
+            send(i, i + 50, n -> 22L * n);
+            stream.onRoundTrip(30 * MS);
+        }
+
+        assertThat(stale()).size().as("played late").isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {85, 97})
     void aQueueThatItsChecksWaitInKeepsItsAge(int percentCarried) {
@@ -212,7 +252,16 @@ class RtpStreamTest {
         assertThat(stale()).size().isZero();
     }
 
-    /** So does {@code ffmpeg -re}, until it has made up for its handshake. */
+    /** As {@code ffmpeg -re} does after a stall. At first that cannot be told from a pause. */
+    @Test
+    void aBacklogThatDrainsSlowlyKeepsItsAgeOnceItHasShown() {
+        send(0, 2500, i -> i < 100 ? 20L * i : Math.max(20L * i, 4000 + 19L * (i - 100)));
+
+        assertThat(stale()).filteredOn(place -> number(place) > 250).size().isZero();
+        assertThat(fresh().stream().filter(place -> number(place) >= 2100)).hasSize(400);
+    }
+
+    /** {@code ffmpeg -re} does so until it has made up for its handshake. */
     @Test
     void anEncoderThatRunsFivePercentFastLosesNothing() {
         send(0, 2000, i -> Math.max(19L * i, 20L * i - 1000));

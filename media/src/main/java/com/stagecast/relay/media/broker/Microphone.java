@@ -542,9 +542,13 @@ final class Microphone {
                         .noneMatch(each -> isLive(each) && each.supply == Supply.IN_TIME && !each.isLate());
     }
 
-    /** The nodes that have brought audio of late, the live source's first. There are none if that one needs no node. */
+    /** The nodes that have brought audio of late, the live source's first. There are none if that one or a backup needs no node. */
     Stream<String> ingestNodes(long nowNs) {
-        return origin.node().isEmpty()
+        boolean hasDirectBackup = connections.stream()
+                .anyMatch(each -> each.hello.yields()
+                        && each.hadAudio(nowNs)
+                        && each.hello.origin().node().isEmpty());
+        return origin.node().isEmpty() || hasDirectBackup
                 ? Stream.empty()
                 : connections.stream()
                         .filter(each -> each.hadAudio(nowNs))

@@ -177,7 +177,7 @@ final class DelayTrend {
         private double xy;
         private double yy;
 
-        void add(double x, double y) {
+        void add(long x, long y) {
             double dx = x - meanX;
             double dy = y - meanY;
             count++;
@@ -193,11 +193,12 @@ final class DelayTrend {
         }
 
         /** Two standard errors of the slope, for points that scatter by at least {@code leastScatter}. */
-        double error(double leastScatter) {
+        double error(long leastScatter) {
             if (xx == 0) {
                 return Double.POSITIVE_INFINITY;
             }
-            double variance = Math.max((yy - slope() * xy) / Math.max(1, count - 2), leastScatter * leastScatter);
+            double variance =
+                    Math.max((yy - slope() * xy) / Math.max(1, count - 2), (double) leastScatter * leastScatter);
             return 2 * Math.sqrt(variance / xx);
         }
     }

@@ -12,7 +12,7 @@ public interface Route {
      */
     long shareOf(long delayNs, long originNs);
 
-    /** Whether round trips would show a queue on it. A delay that grows without one then comes from breaks in capture. */
+    /** Whether it is measured in a way that would show a queue on it. A delay that grows without one then comes from breaks in capture. */
     default boolean showsQueues() {
         return false;
     }

@@ -52,6 +52,18 @@ class DelayedEncoderTest {
         assertThat(show.packets).size().isEqualTo(600);
     }
 
+    /** Its capture drops out for a tenth of the time, so its packets fall behind as those in a queue do. */
+    @Test
+    void norDoManyTinyBreaks() throws Exception {
+        start(true);
+        for (int i = 0; i < 200; i++) {
+            show.run(10 + i % 11);
+            speak(7);
+        }
+
+        assertThat(show.packets).size().isEqualTo(1400);
+    }
+
     @Test
     void norDoesOneOnARouteThatHasBecomeALittleSlower() throws Exception {
         start(true);

@@ -13,15 +13,20 @@ import com.stagecast.relay.edge.ingest.RtpSpeaker;
 import com.stagecast.relay.edge.rtp.RtpHeader;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.Track;
+import com.stagecast.relay.protocol.speak.Origin;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
+import com.stagecast.relay.sdk.speak.SpeakerMachine;
+import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -79,6 +84,32 @@ class RtpSpeakerTest {
         Read.SpeakerPage page = cluster.ok(new Read.ListSpeakers(ROOM, "", 10));
         assertThat(page.air()).isEqualTo(Read.Air.ON_AIR);
         assertThat(page.unprotected()).isFalse();
+    }
+
+    @Test
+    void asABackupItProtectsAnEncoderThatComesInThroughOneNodeAndTakesOverFromIt() {
+        SimProcess node = cluster.client();
+        Origin origin = new Origin(cluster.nodes(Role.VOICE).getFirst().node().name(), 0, false);
+        SpeakerOptions options = new SpeakerOptions(0, true, 0, origin, SpeakerOptions.ANY_GRANT);
+        String token = cluster.token("studio", ROOM, Claims.Access.SPEAKER);
+        SpeakerMachine main =
+                node.run(new SpeakerMachine(node, cluster.relay(), token, options, new SpeakerEvents() {}));
+        for (int i = 0; i < 400; i++) {
+            byte[] longer = Arrays.copyOf(opus(), 50);
+            node.post(() -> main.send(longer, 20_000, node.nowNs()));
+            if (i < 100) {
+                run(20);
+            } else {
+                speak(1);
+            }
+        }
+        assertThat(heard).singleElement().matches(frame -> frame.payload().length == 50);
+        assertThat(cluster.ok(new Read.ListSpeakers(ROOM, "", 10)).unprotected())
+                .isFalse();
+
+        node.kill();
+
+        assertThat(speak(100)).isGreaterThan(75);
     }
 
     /** A voice node that took these packets in would play them late, since they come with no reports. */
@@ -173,8 +204,11 @@ class RtpSpeakerTest {
     private byte[] packet(int number, int ticks) {
         Writer out = new Writer();
         new RtpHeader(false, false, 97, number & 0xffff, ticks, 7).write(out);
-        return out.raw(ByteBuffer.allocate(40).put((byte) 8).putLong(nowNs()).array())
-                .toBytes();
+        return out.raw(opus()).toBytes();
+    }
+
+    private byte[] opus() {
+        return ByteBuffer.allocate(40).put((byte) 8).putLong(nowNs()).array();
     }
 
     private void send(Address from, byte[] datagram) {
