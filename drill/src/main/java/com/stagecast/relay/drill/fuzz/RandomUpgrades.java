@@ -33,12 +33,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A seed's upgrade under a live show. A cluster of the base build rolls forward to this one, back in any order, and forward again, and then
- * its level is raised. Between restarts, single nodes fail. Meanwhile a scenario is played and judged, a stage talks, and a room whose floor
+ * its level is raised. Between restarts, single nodes fail. Meanwhile a scenario is played and judged, a stage talks, an encoder sends RTP, and a room whose floor
  * changes hands is recorded.
  */
 public final class RandomUpgrades {
     private static final Logger LOG = LoggerFactory.getLogger(RandomUpgrades.class);
     private static final String STAGE = "stage";
+    private static final String RTP = "rtp";
     private static final String RECORDED = "recorded";
     private static final int STAGE_LISTENERS = 3;
     private static final double FAULTS_A_STEP = 0.25;
@@ -150,7 +151,8 @@ public final class RandomUpgrades {
     }
 
     private void operate() {
-        openStage();
+        open(STAGE, Sources.Holder.STAGE, STAGE_LISTENERS);
+        open(RTP, Sources.Holder.LOCAL_RTP, 1);
         cluster.ok(new Write.CreateRoom(RECORDED).withRecording(true));
         Sources recorded = new Sources(cluster, _ -> cluster.client(), RECORDED, Sources.Holder.APP);
         FileJudge file = new FileJudge(cluster, RECORDED, Sources.Holder.APP, recorded.script);
@@ -169,6 +171,7 @@ public final class RandomUpgrades {
         }
 
         cluster.ok(new Write.EndRoom(STAGE));
+        cluster.ok(new Write.EndRoom(RTP));
         cluster.ok(new Write.EndRoom(RECORDED));
         if (rig.nowNs() > scenario.runNs()) {
             violations.add("the upgrade outlasted the show");
@@ -182,13 +185,13 @@ public final class RandomUpgrades {
         }
     }
 
-    private void openStage() {
-        cluster.ok(new Write.CreateRoom(STAGE));
-        Sources voices = new Sources(cluster, _ -> cluster.client(), STAGE, Sources.Holder.STAGE);
+    private void open(String room, Sources.Holder holder, int listeners) {
+        cluster.ok(new Write.CreateRoom(room));
+        Sources voices = new Sources(cluster, _ -> cluster.client(), room, holder);
         voices.start(dice);
-        while (ears.size() < STAGE_LISTENERS) {
+        for (int i = 0; i < listeners; i++) {
             SimProcess phone = cluster.client();
-            String token = cluster.token("fan-" + ears.size(), STAGE, Claims.Access.LISTENER);
+            String token = cluster.token("fan-" + i, room, Claims.Access.LISTENER);
             ears.add(new Ear(cluster.world(), voices.script));
             phone.run(new ListenerMachine(phone, cluster.relay(), token, ListenerOptions.DEFAULT, ears.getLast()));
         }
@@ -257,7 +260,7 @@ public final class RandomUpgrades {
         for (Ear ear : ears) {
             Ear.Tally tally = ear.tally();
             if (tally.gapMs() * Timing.MS > Budgets.GAP_NS || tally.repeats() > 0) {
-                violations.add("%s, at %d s: the stage's listener had %s"
+                violations.add("%s, at %d s: a listener of the stage or of RTP had %s"
                         .formatted(doing, rig.nowNs() / Timing.SECOND, tally));
             }
         }
