@@ -34,6 +34,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [The C library uses libopus](decisions/the-c-library-uses-libopus.md)
 - [The player waits less](decisions/the-player-waits-less.md)
 - [One clock for all live sound](decisions/one-clock-for-live-sound.md)
+- [Lateness is measured at the source, and one rule guesses the rest](decisions/lateness-at-the-source.md)
 
 ## The floor and the records
 

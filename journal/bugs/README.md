@@ -516,7 +516,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [The goodbye still hung ffmpeg with `dtls_active`](speakers/goodbye-hangs-an-active-ffmpeg.md)
 - [`speak --live` drops the first words of push-to-talk phrases (open)](speakers/sawtooth-delay-drops-first-words.md)
 - [A live source fell silent for a second as it took the air back](speakers/silence-as-a-live-source-returns.md)
-- [ffmpeg's timestamps overshoot after a pause, and its fresh audio is dropped (open)](speakers/timestamps-overshoot-after-a-pause.md)
+- [ffmpeg's timestamps overshoot after a pause, and its fresh audio is dropped](speakers/timestamps-overshoot-after-a-pause.md)
 - [A browser caster is unheard for 0.9 s when one host sends nearly too late (open)](speakers/way-that-is-nearly-too-late.md)
 
 ## Raft and storage

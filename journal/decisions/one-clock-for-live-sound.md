@@ -24,3 +24,5 @@ The C library knows more: if its own thread ran through the gap, the app has mut
 If only a C app's capture thread stalls, [the length of its burst](../bugs/speakers/c-capture-thread-stalls.md) must show that.
 
 **What it made worse at first.** [A device that gives bursts lost more of them](../bugs/speakers/bursty-microphone-loses-words.md).
+
+**Later.** [These rules were replaced](lateness-at-the-source.md).

@@ -11,3 +11,5 @@
 **Cost.** None, since nothing changed.
 
 **Test.** `LiveClockTest.phrasesThatComeThroughTwoSizes…`, expected to fail. It loses 67 blocks in eight phrases.
+
+**Later.** [With the new rule](../../decisions/lateness-at-the-source.md) the test loses 49 blocks, and at most 0.36 s of a phrase.

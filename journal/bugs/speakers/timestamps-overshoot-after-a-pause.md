@@ -1,4 +1,4 @@
-# ffmpeg's timestamps overshoot after a pause, and its fresh audio is dropped (open)
+# ffmpeg's timestamps overshoot after a pause, and its fresh audio is dropped
 
 **Found by** a model-run test of the clients, with `ffmpeg -f pulse` and a sound device that was suspended for 2 to 5 s.
 
@@ -11,3 +11,5 @@
 **Cost.** None, since nothing changed.
 
 **Test.** `RtpStreamTest.timestampsThatOvershoot…`, expected to fail. It loses 38 packets.
+
+**Later.** [One rule for all live sound](../../decisions/lateness-at-the-source.md) ended it, and the test passes. A packet now lasts as long as its samples, whatever its timestamp says.

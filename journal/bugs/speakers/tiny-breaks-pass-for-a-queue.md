@@ -14,3 +14,5 @@ A check's round trip or a sender's report could clear the route. That has not be
 **Cost.** None, since nothing was changed.
 
 **Test.** `RtpStreamTest.manyTinyBreaksCostNoAudio` is expected to fail.
+
+**Later.** [Round trips now clear the route](../../decisions/lateness-at-the-source.md), which ended it for browsers and for WHIP encoders that answer checks. It is still open for plain RTP with jitter, and now also for pipes.
