@@ -11,6 +11,7 @@ Eight known issues and about 18 bug notes came from guessing whether late sound 
 - **Java Sound has no clock.** `available()` was considered. It says only that the reader had to wait, which is less than the rule below knows, so Java Sound stays on that rule.
 - **`speak --rtp`** dates RTP on the encoder's host and is an SDK speaker from there on. It yields as an encoder does. As an app it would have kept its backup off the air after ffmpeg died.
 - **WHIP's round trips** now also clear a delay that *grows*: if no queue is on the route, the growth is lost capture. Up to 20% of the time is forgiven.
+- **RTCP reports** do the same, from one report to the next. That was added when a trial showed that round trips alone did nothing for ffmpeg by WHIP: 350 of 1,882 packets were heard, as before. Now 1,881 of 1,884 are. An encoder that has just paused is therefore believed until its next report, even if a queue then grows.
 
 ## The rule
 
@@ -64,8 +65,10 @@ ffmpeg 9.0.2 sent noise to a cluster on one machine, once each way. A proxy note
 | The route gains 1 s, for 8 s | 0 of 399 | 107 of 404, all a second late |
 | `speak` is stopped for 2 s | 164 of 246, the oldest at 344 ms | |
 | `ffmpeg -re` starts | 137 of 171 | 176 of 176 |
-| `ffmpeg -re` is stopped for 1 s | 776 of 1,147 | 801 of 1,147. The old rule: OLDRULE |
+| `ffmpeg -re` is stopped for 1 s | 776 of 1,147 | 801 of 1,147. The old rule: 1,133, up to a second behind their timestamps |
 | The same with `-readrate_catchup 100` | 1,113 of 1,152 | 1,111 of 1,148 |
+
+The first version also played one packet at 450 ms as that route healed. It had judged the report by the first packet of a burst, and so took the burst's length off the route's delay.
 
 Chromium spoke by WebRTC from a microphone that dropped 5% of its blocks of 10 ms. It was on air for 7 of 45 s before, and for 45 of 45 now.
 

@@ -47,13 +47,20 @@ final class RouteDelay implements Route {
         if (answersChecks()) { // whatever no answer has cleared may be the route's
             return delayNs - measuredOriginNs;
         }
-        if (unjudged != null) {
-            judge(unjudged, delayNs - measuredOriginNs);
-            losesCapture = delayNs - routeNs - measuredOriginNs > RtpStream.BEHIND_NS && routeNs <= RtpStream.BEHIND_NS;
-            measuredOriginNs = delayNs - routeNs;
-            unjudged = null;
+        if (unjudged == null) {
+            return routeNs;
         }
-        return routeNs;
+        long formerRouteNs = routeNs;
+        long formerOriginNs = measuredOriginNs;
+        judge(unjudged, delayNs - formerOriginNs);
+        unjudged = null;
+        measuredOriginNs = delayNs - routeNs;
+        losesCapture = measuredOriginNs - formerOriginNs > RtpStream.BEHIND_NS && routeNs <= RtpStream.BEHIND_NS;
+        // What the route has gained was taken for a pause, and comes off the origin.
+        long gainedNs = routeNs - formerRouteNs;
+        return gainedNs > JITTER_NS
+                ? Math.max(routeNs, delayNs - Math.max(formerOriginNs, originNs - gainedNs))
+                : routeNs;
     }
 
     @Override

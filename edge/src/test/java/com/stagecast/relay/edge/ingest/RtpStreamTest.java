@@ -344,6 +344,19 @@ class RtpStreamTest {
         assertThat(stale()).allMatch(place -> number(place) < 100);
     }
 
+    /** The first packet of each burst has waited 80 ms at its encoder, which is no part of the route's delay. */
+    @Test
+    void allOfItThoughItsPacketsComeInBursts() {
+        IntToLongFunction arrivalMs = i -> 100L * (i / 5) + 80 + (i < 50 ? 0 : 1000);
+        for (int i = 0; i < 1000; i += 100) {
+            report(i, 20L * i + 80, arrivalMs.applyAsLong(i));
+            send(i, i + 100, arrivalMs);
+        }
+
+        assertThat(places.getLast().packet().arrivalNs() - places.getLast().captureNs())
+                .isBetween(980 * MS, 1000 * MS);
+    }
+
     /** Its timestamps run on through the mute, if there is one. */
     @ParameterizedTest
     @ValueSource(ints = {0, 150, 1500})

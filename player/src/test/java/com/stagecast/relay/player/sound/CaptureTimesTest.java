@@ -25,7 +25,7 @@ class CaptureTimesTest {
 
         for (int block = 3; block <= 7; block++) {
             clock.onTimestamp(7 * BLOCK, 5040 * MS);
-            assertThat(clock.captureNs((long) block * BLOCK)).hasValue(20 * block * MS);
+            assertThat(clock.captureNs((long) block * BLOCK)).hasValue(20L * block * MS);
         }
 
         clock.onTimestamp(8 * BLOCK, 5060 * MS);
