@@ -7,7 +7,7 @@ package com.stagecast.relay.core.catalog;
 public enum MixKind {
     /** The registry reserves its place, and refuses the call if there is none. */
     MAIN,
-    /** The same for a standard room that is being recorded. */
+    /** A standard room that is being recorded has a place reserved too, though it is mixed only while somebody cannot take tracks. */
     RECORDED,
     /** Only while somebody cannot take tracks. Each broker gives its places to those who ask first. */
     ON_DEMAND;

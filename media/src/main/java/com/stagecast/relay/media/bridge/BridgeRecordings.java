@@ -129,9 +129,7 @@ final class BridgeRecordings implements RecordingSink {
                 .filter(Link::isUp)
                 .min(Comparator.comparing(link -> !link.node().equals(watched.lane.holder())))
                 .ifPresent(to::add);
-        int bridges = (int) mesh.catalog().nodes(Role.BRIDGE).stream()
-                .filter(bridge -> bridge.lane() == self.lane())
-                .count();
+        int bridges = LaneWatch.bridgesIn(mesh.catalog(), self.lane());
         AirReport report = gap.report(self.name(), bridges, mesh.catalog().version(), env.nowNs(), passed.list());
         if (report != null) {
             relay.sendReport(watched.room, report, to);

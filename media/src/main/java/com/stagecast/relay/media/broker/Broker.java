@@ -62,6 +62,7 @@ public final class Broker implements Machine {
     private final Detours detours;
     private final Counter admitted;
     private long rollCallAtNs;
+    private boolean hasLeft;
 
     /** @param threads how many read speakers, up to {@link #MOST_THREADS}. With more than one, the hub has another of its own */
     public Broker(NodeContext context, int threads) {
@@ -118,6 +119,13 @@ public final class Broker implements Machine {
         return mesh;
     }
 
+    /** Just before the process exits: it airs no more, and tells recorders so, who then need no witness for it. */
+    public void leave() {
+        hasLeft = true;
+        flows.closeAll();
+        recordings.leave();
+    }
+
     public MixDemand mixDemand() {
         return mixes;
     }
@@ -161,7 +169,7 @@ public final class Broker implements Machine {
         }
         Leeway.give(frame, Leeway.wantedNs(bridges.subscribers(roomId)), lease.askedNs());
         Tenures.Tenure tenure = tenures.admit(room, frame, now);
-        if (tenure == null) {
+        if (tenure == null || hasLeft) {
             return refuse("not_our_slot");
         }
         Stage.Voice voice = room.stage().voice(speaker);

@@ -4,6 +4,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.recording.AirReport;
+import com.stagecast.relay.media.recording.LaneWatch;
 import com.stagecast.relay.media.recording.RecordedRooms;
 import com.stagecast.relay.media.recording.RecordingSink;
 import com.stagecast.relay.media.stream.Publisher;
@@ -11,6 +12,7 @@ import com.stagecast.relay.media.stream.RecordingRelay;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.speak.Sent;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class BrokerRecordings implements RecordingSink {
     private final Env env;
     private final Mesh mesh;
+    private final Lane lane;
     private final Lease lease;
     private final Publisher bridges;
     private final RecordedRooms<RecordedRoom> rooms;
@@ -34,6 +37,7 @@ final class BrokerRecordings implements RecordingSink {
     BrokerRecordings(Env env, Mesh mesh, Node self, Lease lease, Microphones microphones, Publisher bridges) {
         this.env = env;
         this.mesh = mesh;
+        lane = self.lane();
         this.lease = lease;
         this.bridges = bridges;
         rooms = new RecordedRooms<>(
@@ -66,7 +70,7 @@ final class BrokerRecordings implements RecordingSink {
             if (recorded != null && report.log() != 0) {
                 recorded.onOtherBrokersReport(sender.node(), report);
             }
-        } else if (recorded != null && report.log() == 0 && report.witness().equals(sender.node())) {
+        } else if (recorded != null && isBridgesOwn(report, sender)) {
             sendDown(room, report);
             relay.sendReport(room, report, linkTo(recorded.otherBroker()));
         }
@@ -82,6 +86,13 @@ final class BrokerRecordings implements RecordingSink {
     /** Once the flows have been collected. */
     void onRollCall() {
         rooms.callRoll(RecordedRoom::onRollCall);
+    }
+
+    /** Once every flow has been closed for good. Each report is sent twice, since there is no later one. */
+    void leave() {
+        rooms.callRoll(RecordedRoom::onLeave);
+        relay.flush();
+        onTick();
     }
 
     /** With the next tick, by when the room's flows have been closed. */
@@ -104,6 +115,14 @@ final class BrokerRecordings implements RecordingSink {
 
     void sendHolder(long room, long grant, String speaker) {
         relay.sendHolder(room, grant, speaker, subscribers(room));
+    }
+
+    /** One cell must not answer for the others. */
+    private boolean isBridgesOwn(AirReport report, Link bridge) {
+        return report.log() == 0
+                && report.lane() == lane
+                && report.witness().equals(bridge.node())
+                && report.witnesses() >= LaneWatch.bridgesIn(mesh.catalog(), lane);
     }
 
     private List<Link> subscribers(long room) {

@@ -102,6 +102,10 @@ final class Flows {
         }
     }
 
+    void closeAll() {
+        closeAll(_ -> true);
+    }
+
     void readWith(MessageReader reader) {
         speakers = reader;
     }
@@ -152,7 +156,7 @@ final class Flows {
 
     private void onChange(@Nullable Entry entry) {
         switch (entry) {
-            case null -> closeAll(_ -> true);
+            case null -> closeAll();
             case Room room -> close(room.name());
             case Slot slot -> closeAll(room -> room.slot(lane) == slot.id());
             case Entry.Removal(Entry.Removal.Kind kind, String name)

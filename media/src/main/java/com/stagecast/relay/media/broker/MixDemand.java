@@ -26,11 +26,10 @@ public final class MixDemand {
         watcher = hearer;
     }
 
-    /** A main room's mix and a recording's are ready before anybody asks, and a voice that takes no tracks needs the mix of the others. */
+    /** A main room's mix is ready before anybody asks, and a voice that takes no tracks needs the mix of the others. */
     public boolean needsMix(Room room) {
         return !room.stage().isEmpty()
                 && (room.isMain()
-                        || room.options().recording() != 0
                         || (bridges.forms(room.id()) & Forms.MIX) != 0
                         || room.stage().voices().stream().anyMatch(voice -> hears(room, voice.participant())));
     }

@@ -116,6 +116,13 @@ final class RecordedRoom implements RecordedRooms.Follower {
         endLog(Point.END);
     }
 
+    /** The broker is about to exit, and airs no more. */
+    void onLeave() {
+        isStopped = true;
+        endLog(Point.ofCatalog(catalog.version()));
+        report();
+    }
+
     /** The id with which frames are flagged now, or 0. */
     long flag() {
         return openLog() == null ? 0 : id;

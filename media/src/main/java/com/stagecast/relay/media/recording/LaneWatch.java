@@ -5,6 +5,7 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class LaneWatch {
      * From a report to the next point that is known.
      *
      * @param endsNs the lost broker can have aired nothing later
-     * @param isVacant whether the lane had no broker at all
+     * @param isVacant whether the lane had no broker at all, or one that had stopped
      */
     public record Gap(AirReport after, Point to, long endsNs, boolean isVacant) {
         /** It goes on from the lost broker's last report, so that it stands alone. Null if the two have too many runs. */
@@ -73,6 +74,12 @@ public final class LaneWatch {
         return Math.max(slot == null ? 0 : slot.epoch(), room.moves().since());
     }
 
+    public static int bridgesIn(Catalog catalog, Lane lane) {
+        return (int) catalog.nodes(Role.BRIDGE).stream()
+                .filter(bridge -> bridge.lane() == lane)
+                .count();
+    }
+
     public String holder() {
         return holder;
     }
@@ -109,7 +116,8 @@ public final class LaneWatch {
             return;
         }
         if (last != null && last.log() != report.log() && !last.to().reaches(report.from())) {
-            leaveGap(report.to(), env.nowNs()); // it has restarted
+            // It has restarted. If it had stopped in good order, the gap ends where the new log begins.
+            leaveGap(last.isLast() ? new Point(report.log(), 0) : report.to(), env.nowNs());
         }
         if (last == null
                 || last.log() != report.log()
@@ -129,7 +137,7 @@ public final class LaneWatch {
 
     private void leaveGap(Point to, long endsNs) {
         if (last != null && !(last.isLast() && last.to().reaches(to))) {
-            gaps.add(new Gap(last, to, endsNs, holder.isEmpty()));
+            gaps.add(new Gap(last, to, endsNs, holder.isEmpty() || last.isLast()));
         }
     }
 

@@ -13,6 +13,7 @@ import com.stagecast.relay.recorder.piece.Note;
 import com.stagecast.relay.recorder.piece.Pieces;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A first pass through a recording's pieces, for all that must be known before its first frame is written. */
@@ -46,6 +48,8 @@ final class Survey {
 
     /** Of those that start at one point, the one that reaches furthest. */
     private final Map<Stretch, Noted<AirReport>> reports = new LinkedHashMap<>();
+
+    private final List<Noted<AirReport>> ofWitnesses = new ArrayList<>();
 
     /** By their first frames. */
     private final Map<Mark, Noted<Run>> runs = new TreeMap<>(Pieces.IN_ORDER);
@@ -94,6 +98,7 @@ final class Survey {
             }
         }
         findSteps();
+        Stream.of(Lane.values()).forEach(this::hearWitnessesOf);
     }
 
     /** For frames that no broker has flagged. */
@@ -230,6 +235,26 @@ final class Survey {
         if (report.log() != 0) {
             datesByTape.computeIfAbsent(tape, _ -> new HashMap<>()).putIfAbsent(start, report.sinceNs());
         }
+        if (report.log() != 0) {
+            addRuns(report, tape);
+        } else {
+            ofWitnesses.add(new Noted<>(report, tape));
+        }
+    }
+
+    /** Witnesses know less than the broker does, so they count only in a lane whose brokers' own reports break off. */
+    private void hearWitnessesOf(Lane lane) {
+        List<ReportChain.Step> own = reportsOn(lane).stream()
+                .filter(step -> step.report().log() != 0)
+                .toList();
+        if (!ReportChain.breaksIn(own, Point.ofCatalog(recording.id()), 0).isEmpty()) {
+            ofWitnesses.stream()
+                    .filter(noted -> noted.value.lane() == lane)
+                    .forEach(noted -> addRuns(noted.value, noted.tape));
+        }
+    }
+
+    private void addRuns(AirReport report, long tape) {
         for (Run run : report.runs()) {
             runs.merge(new Mark(run.grant(), run.first()), new Noted<>(run, tape), Survey::longer);
             reported.computeIfAbsent(run.grant(), _ -> new Spans()).add(run.first(), run.last() + 1);

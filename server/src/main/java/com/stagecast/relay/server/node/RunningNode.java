@@ -94,6 +94,7 @@ public final class RunningNode implements AutoCloseable {
     private final long catalogBudgetBytes;
     private final CatalogMemory memory;
     private volatile Runnable shipRecordings = () -> {};
+    private volatile Runnable stopAiring = () -> {};
     private volatile List<Node> seeds;
     private volatile ClusterFile clusterFile;
     private volatile Enrolment.File clusterToml;
@@ -210,6 +211,7 @@ public final class RunningNode implements AutoCloseable {
                     .join();
             LOG.info("{} stops{}", config.name(), hasLeft.isDone() ? "" : ", and cuts off those who could not move");
         }
+        stopAiring.run();
     }
 
     /** The roles' threads stop first, since each may hand work to the other parts until its last turn is over. */
@@ -262,9 +264,12 @@ public final class RunningNode implements AutoCloseable {
                 case BROKER -> {
                     warmUp(role, loop.counters().get("speakers"));
                     Mixers.Host mixers = mixers(housemates);
-                    Mesh mesh = run(role, loop, context -> broker(context, mixers))
-                            .machine()
-                            .mesh();
+                    Broker broker =
+                            run(role, loop, context -> broker(context, mixers)).machine();
+                    stopAiring = () -> CompletableFuture.runAsync(broker::leave, loop::post)
+                            .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+                            .join();
+                    Mesh mesh = broker.mesh();
                     checkLane(loop, mesh);
                     watchDrain(role, loop, mesh);
                 }

@@ -9,13 +9,19 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.RecordingInfo.State;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
+import com.stagecast.relay.drill.rig.sim.SimNode;
+import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One fault leaves a file whole, also where no frame's number proves that: in a silence, at a change of the floor and at the end. */
 class WholeAfterOneFaultTest {
@@ -87,6 +93,42 @@ class WholeAfterOneFaultTest {
     @KnownIssue("whole:")
     void alsoIfABrokerAndABridgeDieWhileTheHolderIsAway() throws IOException {
         theFileIsWhole(3, Fault.BROKER_AND_BRIDGE_DIE, Sequel.HOLDER_IS_AWAY);
+    }
+
+    /** A node that is told to stop says what it has aired. Each broker here shares its host with a bridge, and the holder is away. */
+    @ParameterizedTest
+    @ValueSource(longs = {300, 5000})
+    void soDoesARestartOfEveryNodeInTurn(long downMs) throws IOException {
+        Taping taping = new Taping(1, 2, Scale.of(3, 2, 100));
+        SimCluster cluster = taping.cluster;
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        ann.talking = false;
+        taping.run(SECOND);
+        ann.device.kill();
+
+        for (SimNode broker : cluster.nodes(Role.BROKER)) {
+            Node bridge = cluster.layout().nodes(Role.BRIDGE, "cell-3").stream()
+                    .filter(each -> each.lane() == broker.node().lane())
+                    .findFirst()
+                    .orElseThrow();
+            broker.process().post(() -> broker.machine(Broker.class).leave());
+            taping.run(MS);
+            restart(taping, List.of(broker.node(), bridge), downMs);
+        }
+        cluster.layout().nodes().stream()
+                .filter(node -> !node.has(Role.BROKER))
+                .forEach(node -> restart(taping, List.of(node), downMs));
+        cluster.ok(new Write.EndRoom(ROOM));
+
+        taping.assertWhole();
+    }
+
+    private static void restart(Taping taping, List<Node> nodes, long downMs) {
+        nodes.forEach(taping.cluster.fleet()::kill);
+        taping.run(downMs * MS);
+        nodes.forEach(taping.cluster.fleet()::start);
+        taping.run(3 * SECOND);
     }
 
     @Test

@@ -165,6 +165,11 @@ class MixLimitsTest {
         for (Write.OfRoom refused : List.of(new Write.StartRecording("staged"), new Write.SetStage(Booth.ROOM, ANN))) {
             assertThat(cluster.call(refused)).asString().contains("LIMIT_REACHED", "mixes 6 recorded rooms");
         }
+        assertThat(booth.mixers()).as("while only recorders take the stages").isZero();
+        for (int i = 0; i < MOST_RESERVED_PER_SLOT; i++) {
+            listen("room-" + i);
+        }
+        booth.run(2000);
         assertThat(booth.mixers()).isEqualTo(2L * MOST_RESERVED_PER_SLOT);
 
         cluster.ok(new Write.StopRecording("room-0"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
@@ -25,10 +26,14 @@ import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.testing.Slow;
 import io.github.jaredmdobson.concentus.OpusDecoder;
 import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,17 +108,100 @@ class RecordedStageTest {
     }
 
     private static long longestAbsenceMs(byte[] file, int hz) throws Exception {
-        OpusReader reader = new OpusReader(new ByteArrayInputStream(file));
-        OpusDecoder decoder = new OpusDecoder(48_000, 1);
         long absentUs = 0;
         long longestUs = 0;
-        for (OpusReader.Packet packet = reader.next(); packet != null; packet = reader.next()) {
-            short[] sound = new short[packet.durationUs() * 48 / 1000];
-            decoder.decode(packet.bytes(), 0, packet.bytes().length, sound, 0, sound.length, false);
-            absentUs = new Tape.Piece(null, 0, 0, sound).has(hz) ? 0 : absentUs + packet.durationUs();
+        for (Tape.Piece piece : decode(file).values()) {
+            absentUs = piece.has(hz) ? 0 : absentUs + piece.sound().length * 1000L / 48;
             longestUs = Math.max(longestUs, absentUs);
         }
         return longestUs / 1000;
+    }
+
+    /** By where each packet starts, in microseconds. */
+    private static NavigableMap<Long, Tape.Piece> decode(byte[] file) throws Exception {
+        OpusReader reader = new OpusReader(new ByteArrayInputStream(file));
+        OpusDecoder decoder = new OpusDecoder(48_000, 1);
+        NavigableMap<Long, Tape.Piece> pieces = new TreeMap<>();
+        for (OpusReader.Packet packet = reader.next(); packet != null; packet = reader.next()) {
+            short[] sound = new short[packet.durationUs() * 48 / 1000];
+            decoder.decode(packet.bytes(), 0, packet.bytes().length, sound, 0, sound.length, false);
+            pieces.put(packet.startUs(), new Tape.Piece(null, 0, 0, sound));
+        }
+        return pieces;
+    }
+
+    @Test
+    void theFileFollowsGainsMutesAndLoneHoldersBetweenStages() throws Exception {
+        Booth booth = new Booth(1);
+        SimStorage storage = record(booth);
+        booth.new Caster("ann", 400);
+        booth.new Caster("bo", 1000);
+        List<Runnable> acts = List.of(
+                () -> booth.stage("ann", "bo"),
+                () -> booth.stage(new StageVoice("ann", 0, true), new StageVoice("bo")),
+                () -> booth.stage(new StageVoice("ann"), new StageVoice("bo", -40, false)),
+                () -> booth.cluster.ok(new Write.GrantFloor(Booth.ROOM, "bo")),
+                () -> booth.stage("ann", "bo"),
+                () -> booth.stage("ann"));
+        List<Long> middlesMs = new ArrayList<>();
+        for (Runnable act : acts) {
+            act.run();
+            booth.run(500);
+            middlesMs.add(booth.cluster.wallMs());
+            booth.run(500);
+        }
+
+        RecordingInfo info = finishRecording(booth);
+
+        NavigableMap<Long, Tape.Piece> sounds =
+                decode(storage.objects().get(info.file().audio()));
+        assertThat(middlesMs)
+                .map(atMs ->
+                        sounds.floorEntry(1000 * (atMs - info.startedAtMs())).getValue())
+                .map(sound -> Stream.of(400, 1000).filter(sound::has).toList())
+                .containsExactly(
+                        List.of(400, 1000),
+                        List.of(1000),
+                        List.of(400),
+                        List.of(1000),
+                        List.of(400, 1000),
+                        List.of(400));
+        assertThat(info.file().whole()).isTrue();
+        assertThat(info.file().durationMs()).isCloseTo(info.stoppedAtMs() - info.startedAtMs(), within(100L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 10_000})
+    void aVoiceThatJoinsAfterAStepOfTheClocksAndARestartOfBothRecordersIsInItsPlace(long stepMs) throws Exception {
+        Booth booth = new Booth(1);
+        SimCluster cluster = booth.cluster;
+        SimStorage storage = record(booth);
+        long startNs = booth.now();
+        booth.new Caster("ann", 400);
+        booth.new Caster("bo", 1000);
+        booth.stage("ann");
+        booth.run(2000);
+        cluster.layout()
+                .nodes()
+                .forEach(node -> cluster.node(node.name()).process().stepWallClock(stepMs));
+        for (SimNode recorder : cluster.nodes(Role.RECORDER)) {
+            booth.run(2000);
+            cluster.fleet().kill(recorder.node());
+            cluster.fleet().start(recorder.node());
+        }
+        booth.run(2000);
+        long joinsMs = (booth.now() - startNs) / Timing.MS;
+        booth.stage("ann", "bo");
+        booth.run(2000);
+
+        RecordingInfo info = finishRecording(booth);
+
+        RecordingIndex index =
+                RecordingIndex.parse(storage.objects().get(info.file().index()));
+        assertThat(index.speech()).extracting(RecordingIndex.Turn::speaker).containsExactly("ann", "bo");
+        assertThat(index.speech().getLast().startMs()).isCloseTo(joinsMs, within(100L));
+        assertThat(info.file().durationMs()).isCloseTo(joinsMs + 2000, within(100L));
+        assertThat(info.file().whole()).isTrue();
     }
 
     @Test

@@ -5,7 +5,6 @@ import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers;
 import com.stagecast.relay.control.registry.state.ConnectedSpeakers.Speaker;
 import com.stagecast.relay.core.catalog.Catalog;
-import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
@@ -191,8 +190,7 @@ public final class Attendance {
     /** A stage is as good as the best of its voices that are not muted. One that is always mixed is also no better than its mixer. */
     public Read.Air air(Room room) {
         Read.Air ofHolder = air(room, room.floor().speaker());
-        boolean needsNoMixer =
-                room.floor().isHeldBy(Names.STAGE) && MixKind.of(room) == MixKind.ON_DEMAND && !unmixed.contains(room);
+        boolean needsNoMixer = room.floor().isHeldBy(Names.STAGE) && !room.isMain() && !unmixed.contains(room);
         Read.Air holder = needsNoMixer && ofHolder.compareTo(Read.Air.SILENT) > 0 ? Read.Air.ON_AIR : ofHolder;
         return room.stageWithFloor().isEmpty() || holder.compareTo(Read.Air.SILENT) > 0
                 ? holder
