@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.raft.gate.Standing;
 import com.stagecast.relay.raft.net.Group;
@@ -76,6 +77,23 @@ class StoredFormatTest {
 
         Files.writeString(disk.resolve("format"), Internals.label(7, TestMember.GROUP.name()));
         assertThatThrownBy(() -> DataDirectory.open(disk, TestMember.GROUP)).hasMessageContaining("format 7");
+    }
+
+    @Test
+    void takesNoOrderAboutABackupOrRecordsOfALevelThatItLacks() throws IOException {
+        int later = Levels.OWN.highest() + 1;
+        Archive old = Archive.read(Files.readAllBytes(FIXTURE.resolve("backup")));
+        Archive raised = Archive.read(
+                new Archive(old.group(), later, old.origin(), new byte[0], old.state(), List.of()).toBytes());
+        assertThatThrownBy(() -> Reseed.restore(disk, TestMember.GROUP, raised))
+                .hasMessageContaining("the backup is at level " + later);
+
+        try (DataDirectory directory = DataDirectory.open(disk, TestMember.GROUP)) {
+            directory.stamp(later);
+        }
+        assertThatThrownBy(() -> Reseed.restore(disk, TestMember.GROUP, old))
+                .hasMessageContaining("move that folder away");
+        assertThatThrownBy(() -> Reseed.recover(disk, TestMember.GROUP, true)).hasMessageContaining("newer build");
     }
 
     @Test

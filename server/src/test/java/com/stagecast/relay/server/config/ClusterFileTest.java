@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.stagecast.relay.core.catalog.Entry;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -45,6 +46,18 @@ class ClusterFileTest {
         assertThat(file.node("one").bindOf(Role.BROKER)).hasToString("0.0.0.0:7402");
         assertThat(file.node("one").url(NodeConfig.Service.API)).isEqualTo("https://relay.example.com:7402");
         assertThat(file.node("two").bind()).isEqualTo(InetAddress.ofLiteral("2001:db8::7"));
+    }
+
+    @Test
+    void passesOverUnknownKeysOnlyInAFileForALaterBuild() {
+        String later =
+                "later = 1\n" + FILE.replace("seats = 500", "seats = 500\nnewer = true") + "[messages]\nrate = 5\n";
+        int own = Levels.OWN.highest();
+
+        assertThat(ClusterFile.parse("format = " + (own + 1) + "\n" + later)).isEqualTo(ClusterFile.parse(FILE));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ClusterFile.parse("format = " + own + "\n" + later))
+                .withMessageContaining("unknown key later");
     }
 
     @Test

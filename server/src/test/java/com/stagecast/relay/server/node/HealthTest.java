@@ -3,6 +3,7 @@ package com.stagecast.relay.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.core.level.Levels;
+import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.host.http.HttpServer;
 import com.stagecast.relay.host.http.Routes;
 import com.stagecast.relay.protocol.env.Counters;
@@ -14,6 +15,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +58,8 @@ class HealthTest {
             cell = "west"
             """;
 
+    private final Health health = new Health(Levels.OWN);
+
     /** The caller is on loopback, as a proxy on the node's host is. */
     @ParameterizedTest
     @ValueSource(strings = {"one", "mapped", "private"})
@@ -74,8 +78,18 @@ class HealthTest {
         assertThat(get(node, "/metrics").body()).contains("stagecast_heap_used_bytes");
     }
 
-    private static HttpResponse<String> get(String node, String path) throws Exception {
-        Health health = new Health(Levels.OWN);
+    @Test
+    void aNodeThatIsNotReadyNamesTheOtherProtocolThatItHasMet() throws Exception {
+        Counters role = health.counters("voice");
+        health.watchLevel(role);
+        role.get(Mesh.OTHER_VERSIONS + "older_node").increment();
+        assertThat(get("two", "/readyz").body()).isEqualTo("ok\n");
+
+        health.readyWhen("voice hears no bridge", () -> false);
+        assertThat(get("two", "/readyz").body()).contains("older node, whose protocol is not version 6");
+    }
+
+    private HttpResponse<String> get(String node, String path) throws Exception {
         health.keyCounters().get("key_serial").set(3);
         Routes routes = health.routes(ClusterFile.parse(FILE).node(node));
         try (HttpServer server = HttpServer.start(

@@ -27,6 +27,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.directory.Seat;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -80,6 +81,9 @@ class ReleasedRecordsTest {
      * that name its cluster, whose key the test does not have.
      */
     private static final Path FOURTH = Path.of("src/test/resources/records-4");
+
+    /** Format 5, likewise: capped rooms with their quotas, and two recordings under way. */
+    private static final Path FIFTH = Path.of("src/test/resources/records-5");
 
     private static final long SECOND_LATE = 1799342591409009L;
     private static final long FINAL = 2;
@@ -245,13 +249,7 @@ class ReleasedRecordsTest {
         assertThat(catalog.version())
                 .isEqualTo(
                         answer(FOURTH, "cluster", JsonNode.class).get("version").asLong());
-        JsonNode rooms = answer(FOURTH, "rooms", JsonNode.class).get("rooms");
-        assertThat(catalog.rooms()).hasSameSizeAs(rooms);
-        for (JsonNode answered : rooms) {
-            JsonNode opened = Json.MAPPER.readTree(Json.MAPPER.writeValueAsString(
-                    state.infoOf(catalog.room(answered.get("name").asText()))));
-            assertThat(opened.properties()).containsAll(answered.properties());
-        }
+        assertRooms(state, answer(FOURTH, "rooms", JsonNode.class).get("rooms"));
         assertThat(state.events().after("", 0, 100).events())
                 .containsExactly(Json.MAPPER.treeToValue(
                         answer(FOURTH, "events", JsonNode.class).get("events"), Event[].class));
@@ -271,6 +269,52 @@ class ReleasedRecordsTest {
                 .extracting(directory::generation)
                 .containsExactly(1799580135491543L, 1799580133221621L, 1799580074636148L, 0L);
         assertThat(directory.size()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRegistryInTheFifthFormatOpensWhole(Source source) throws Exception {
+        RegistryState state = open(
+                FIFTH,
+                source,
+                Role.REGISTRY,
+                "core-1",
+                "",
+                (context, mesh) -> new RegistryState(context, mesh, new Deaf()));
+        Catalog catalog = state.catalog();
+
+        assertThat(catalog.version())
+                .isEqualTo(
+                        answer(FIFTH, "cluster", JsonNode.class).get("version").asLong());
+        assertRooms(state, answer(FIFTH, "rooms", JsonNode.class));
+        assertThat(state.events().after("", 0, 100).events()).containsExactly(answer(FIFTH, "events", Event[].class));
+        assertThat(catalog.removedParticipant(catalog.room("final").id(), "troll"))
+                .isNotNull();
+        assertThat(catalog.room("final").quotas().seats()).isEqualTo(50);
+        assertThat(catalog.recordings()).hasSize(2);
+        assertThat(catalog.nodes()).hasSize(8);
+        assertThat(state.webhooks().all()).extracting("name").containsExactly("audit");
+        assertThat(state.level()).isEqualTo(Levels.FIRST);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SNAPSHOT_AND_LOG", "BACKUP"})
+    void aDirectoryInTheFifthFormatOpensWhole(Source source) throws Exception {
+        Directory directory = open(FIFTH, source, Role.DIRECTORY, "cell-1-1", "cell-1", (_, _) -> new Directory());
+
+        assertThat(List.of(new Seat(5, "fan"), new Seat(19, "stays")))
+                .extracting(directory::generation)
+                .containsExactly(1799593486566721L, 1799593559403424L);
+        assertThat(directory.size()).isEqualTo(2);
+    }
+
+    private static void assertRooms(RegistryState state, JsonNode rooms) throws IOException {
+        assertThat(state.catalog().rooms()).hasSameSizeAs(rooms);
+        for (JsonNode answered : rooms) {
+            JsonNode opened = Json.MAPPER.readTree(Json.MAPPER.writeValueAsString(
+                    state.infoOf(state.catalog().room(answered.get("name").asText()))));
+            assertThat(opened.properties()).containsAll(answered.properties());
+        }
     }
 
     static Stream<Arguments> restoredRecords() {

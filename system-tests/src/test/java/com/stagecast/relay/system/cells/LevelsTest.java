@@ -80,6 +80,8 @@ class LevelsTest {
         assertThat(refusalOf(ONE, 2)).doesNotContain(old.name());
         assertThat(refusalOf(TWO, 2)).doesNotContain(down.name());
         assertThat(refusalOf("cell-9", 2)).contains("cell-9");
+        show.cluster.ok(new Write.PutCell("empty", 0));
+        assertThat(refusalOf("empty", 99)).contains("has no nodes");
         assertThat(status().cells()).allMatch(cell -> cell.level() == 1);
     }
 

@@ -59,9 +59,13 @@ public final class Builds {
     /** Throws {@link RefusedException} unless every node that the raise concerns is heard, and has the level. */
     void check(Write.RaiseLevel raise) {
         Predicate<Node> concerns = node -> raise.cell().isEmpty() || node.cell().equals(raise.cell());
+        if (catalog.cell(raise.cell()) != null && catalog.nodes().stream().noneMatch(concerns)) {
+            throw new RefusedException(
+                    Problem.CONFLICT, raise.cell() + " has no nodes, so nothing shows that the level exists");
+        }
         List<String> unheard = names(concerns, build -> build.fit() == Fit.UNKNOWN);
         List<String> tooOld = names(concerns, build -> build.fit() != Fit.UNKNOWN && lacks(build, raise.level()));
-        // A raise of the whole cluster is what those wait for.
+        // Only a raise of the whole cluster lets a node that is too new work.
         List<String> tooNew = names(
                 concerns,
                 build -> build.levels().lowest()
