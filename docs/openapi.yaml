@@ -659,7 +659,7 @@ paths:
           application/json:
             schema:
               type: object
-              required: [secret, phase, cell, address, other_addresses, machine, seats, edge_url, private_address]
+              required: [secret, phase, cell, address, other_addresses, machine, seats, edge_url, private_address, levels]
               properties:
                 secret: { type: string, description: "32 random bytes in base64. The server's name is their digest." }
                 phase: { type: string, enum: [starting, serving, leaving, gone], description: Only a server that is serving is offered to listeners. }
@@ -670,6 +670,7 @@ paths:
                 seats: { type: integer }
                 edge_url: { type: string, description: "Where browsers reach it, or empty if they cannot." }
                 private_address: { type: string, description: "The IP address at which other nodes reach it, or empty." }
+                levels: { $ref: "#/components/schemas/Levels" }
       responses:
         "200":
           description: What a host of the cluster file has in its files.
@@ -686,6 +687,7 @@ paths:
                   cluster_toml: { $ref: "#/components/schemas/DatedFile" }
                   jwks: { $ref: "#/components/schemas/DatedFile" }
                   authority: { $ref: "#/components/schemas/DatedFile" }
+                  levels: { $ref: "#/components/schemas/Levels" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/enrolments/authority/{nonce}:
@@ -953,6 +955,10 @@ components:
       type: string
       enum: [none, idle, quiet, hearing, deaf]
 
+    Levels:
+      type: object
+      description: Those at which the sender's build can run.
+      properties: { lowest: { type: integer }, highest: { type: integer } }
     Raise:
       type: object
       required: [level]

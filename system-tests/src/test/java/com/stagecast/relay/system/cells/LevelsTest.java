@@ -97,6 +97,16 @@ class LevelsTest {
     }
 
     @Test
+    void aCellWhoseDirectoryIsSilentHoldsTheRaiseUp() {
+        restart(show.rig.nodes(), NEW);
+        show.nodes(Role.DIRECTORY, TWO).forEach(show.cluster.fleet()::kill);
+
+        assertThat(refusalOf("", 2))
+                .contains(show.nodes(Role.VOICE, TWO).getFirst().name());
+        show.cluster.ok(new Write.RaiseLevel(ONE, 2));
+    }
+
+    @Test
     void oneCellIsRaisedBeyondWhatTheRestHave() {
         List<Fan> fans = show.seat(10, TWO);
         restart(show.nodes(ONE), NEW);
