@@ -33,7 +33,7 @@ public interface ReplicatedState {
         }
     }
 
-    /** @throws TooOldException as {@link #restore} does, when the state reaches a level that its build lacks */
+    /** Like {@link #restore}, it throws {@link TooOldException} when the state reaches a level that its build lacks. */
     byte[] apply(byte[] command);
 
     /** The level of its snapshots, and of the commands that may follow. */
