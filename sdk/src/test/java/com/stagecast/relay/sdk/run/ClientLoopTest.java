@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.secure.SigningKey;
 import com.stagecast.relay.protocol.secure.Trust;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
@@ -36,6 +37,7 @@ class ClientLoopTest {
         int read;
         int sinceTick;
         int mostBetweenTicks;
+        long lastWaitedNs;
 
         PacedReader(ClientLoop<?> loop) {
             this.loop = loop;
@@ -43,6 +45,7 @@ class ClientLoopTest {
 
         @Override
         public void onDatagram(Address from, Reader datagram) {
+            lastWaitedNs = loop.waitedNs();
             loop.aside(() -> new CompletableFuture<>()
                     .completeOnTimeout(null, 21, TimeUnit.MILLISECONDS)
                     .join());
@@ -100,22 +103,24 @@ class ClientLoopTest {
     @Test
     void slowEventsLeaveTimeForPingsThoughTheSocketNeverRunsEmpty() throws Exception {
         ClientLoop<PacedReader> loop = start();
-        try (DatagramSocket server = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-            Address address = Address.of((InetSocketAddress) server.getLocalSocketAddress());
-            loop.post(() -> loop.send(address, new byte[] {Datagram.SEALED}, 1));
-            DatagramPacket packet = new DatagramPacket(new byte[1], 1);
-            server.receive(packet);
-
-            for (int i = 0; i < 20; i++) {
-                server.send(packet);
-            }
-            while (loop.ask(machine -> machine.read) < 20) {
-                Thread.sleep(10);
-            }
-        }
+        sendAndAwait(loop, 20);
         loop.stopAfter(() -> {});
 
         assertThat(loop.<Integer>ask(machine -> machine.mostBetweenTicks)).isOne();
+    }
+
+    @Test
+    void aDatagramHasWaitedForTheBacklogBeforeItAndForNoEarlierOne() throws Exception {
+        ClientLoop<PacedReader> loop = start();
+        sendAndAwait(loop, 20);
+        assertThat(loop.<Long>ask(machine -> machine.lastWaitedNs)).isGreaterThan(15 * 21 * Timing.MS);
+
+        long beforeNs = System.nanoTime();
+        sendAndAwait(loop, 1);
+        long tookNs = System.nanoTime() - beforeNs;
+        loop.stopAfter(() -> {});
+
+        assertThat(loop.<Long>ask(machine -> machine.lastWaitedNs)).isLessThan(tookNs + 21 * Timing.MS);
     }
 
     @Test
@@ -128,6 +133,23 @@ class ClientLoopTest {
         loop.stopAfter(() -> {});
 
         assertThat(readNs).isBetween(beforeNs, afterNs);
+    }
+
+    private static void sendAndAwait(ClientLoop<PacedReader> loop, int datagrams) throws Exception {
+        int all = loop.ask(machine -> machine.read) + datagrams;
+        try (DatagramSocket server = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+            Address address = Address.of((InetSocketAddress) server.getLocalSocketAddress());
+            loop.post(() -> loop.send(address, new byte[] {Datagram.SEALED}, 1));
+            DatagramPacket packet = new DatagramPacket(new byte[1], 1);
+            server.receive(packet);
+
+            for (int i = 0; i < datagrams; i++) {
+                server.send(packet);
+            }
+            while (loop.ask(machine -> machine.read) < all) {
+                Thread.sleep(10);
+            }
+        }
     }
 
     private static void inEvent(ClientLoop<?> loop, Consumer<Thread> event) {
