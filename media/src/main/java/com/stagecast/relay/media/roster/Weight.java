@@ -13,6 +13,9 @@ final class Weight {
     /** A server that is no later than this is waited for, and nobody misses a frame. */
     private static final long HARMLESS_NS = 40 * Timing.MS;
 
+    /** The roll call waits for a server that is no later than this, and its listeners gain less by a move than they risk by filling others. */
+    private static final long BEARABLE_NS = 100 * Timing.MS;
+
     /** From this multiple of the cell's lateness the weight falls, and at twice the multiple it is 0. */
     private static final double SLOWER = 1.5;
 
@@ -24,6 +27,7 @@ final class Weight {
 
     private double share = 1;
     private double deserved = 1;
+    private boolean isBearable = true;
     private long updatedNs;
 
     int percent() {
@@ -33,11 +37,12 @@ final class Weight {
     /** Whether so many listeners are too many to keep. Moving one has a cost, so a server keeps twice what it would be given. */
     boolean isExceededBy(int listeners, double usual) {
         double kept = 2 * Math.max(share, deserved);
-        return kept < 1 && listeners > kept * usual;
+        return !isBearable && kept < 1 && listeners > kept * usual;
     }
 
     /** Takes the lateness of this server and of the others. It sorts the array. */
     void update(long ownNs, long[] othersNs, long nowNs) {
+        isBearable = ownNs <= BEARABLE_NS;
         Arrays.sort(othersNs);
         long cellNs = othersNs.length == 0 ? ownNs : othersNs[othersNs.length / 2];
         deserved = Math.clamp(2 - ownNs / Math.max(HARMLESS_NS, SLOWER * cellNs), 0, 1);
