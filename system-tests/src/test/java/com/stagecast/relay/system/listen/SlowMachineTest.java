@@ -159,6 +159,30 @@ class SlowMachineTest {
         assertThat(show.mostMissed()).isZero();
     }
 
+    /** Nearly all of its listeners report a queue, and ask for repairs. But it drains by itself, so its link is not full. */
+    @Test
+    void aServersHostThatAllButStopsNowAndThenThinsNobodyAndIsCoveredBriefly() {
+        show = new Show(Scale.of(1, 4, 100), 1);
+        show.fixBundle(3);
+        show.seat(200, 20);
+        show.run(8000);
+        slow = show.serverOf(show.phones.getFirst());
+        long owedEachSecond = 50 * seatedOn(slow);
+        long coveredBefore = show.count("standby_deliveries_total");
+        SlowHost host = new SlowHost(
+                show.world,
+                360_000,
+                LongStream.range(0, 40)
+                        .mapToObj(n -> new Stall(0, 30 * MS).laterBy(n / 8 * 5 * SECOND + n % 8 * 34 * MS)));
+        show.accessNs = (from, _) -> from.equals(slow.process().address()) ? host.admit() : 0;
+        show.run(25_000);
+
+        assertThat(show.count("dropped_total:network_full")).isZero();
+        assertThat(show.mostMissed()).isZero();
+        assertThat(show.count("standby_deliveries_total") - coveredBefore).isLessThan(8 * owedEachSecond);
+        assertThat(show.count("network_overruns_total")).isZero();
+    }
+
     @Test
     void fewListenersReportTheStallsOfASlowMachine() {
         show = new Show(Scale.of(1, 1, 400), 1);

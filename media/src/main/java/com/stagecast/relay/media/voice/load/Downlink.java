@@ -27,7 +27,7 @@ public final class Downlink {
     private static final int HARMFUL_MS = 230;
 
     /** How long a queue is given to drain by itself. */
-    private static final long PATIENCE_NS = 400 * Timing.MS;
+    static final long PATIENCE_NS = 400 * Timing.MS;
 
     private static final int FIRST_JITTER_MS = 50;
     private static final int MOST_JITTER_MS = 150;
@@ -235,7 +235,8 @@ public final class Downlink {
     /** Its loss is that of a full link, although no queue shows. */
     public void onFull(long nowNs) {
         if (!isSlow() && !isNew) {
-            cut(State.THINNED, WHOLE, nowNs);
+            isLosing = false;
+            cut(State.SLOW, WHOLE, nowNs);
         }
     }
 

@@ -71,6 +71,8 @@ public final class Pace {
     private long suspectNs = Long.MIN_VALUE / 2;
     private long inVainNs = Long.MIN_VALUE / 2;
     private long queuedNs = Long.MIN_VALUE / 2;
+    private long queuedSinceNs = queuedNs;
+    private long notFullNs;
     private long allOverrunNs = Long.MIN_VALUE / 2;
     private long saturatedNs = Long.MIN_VALUE / 2;
     private OwnLink link = OwnLink.CALM;
@@ -185,11 +187,17 @@ public final class Pace {
         if (queuedNs == nowNs || isLate(Math.min(waitNs, lastWaitNs) - USUAL_WAIT_NS)) {
             return Strain.Delivery.LATE;
         }
-        // Listeners are patient with a busy server, so its cover lasts until they have surely heard that it no longer
-        // is.
-        return sheds() || nowNs - queuedNs < MEMORY_NS + Timing.MAX_AGE_NS
-                ? Strain.Delivery.RECOVERING
-                : Strain.Delivery.ON_TIME;
+        return sheds() || recoversFromQueue() ? Strain.Delivery.RECOVERING : Strain.Delivery.ON_TIME;
+    }
+
+    /**
+     * A queue is given as long again as it has lasted, so the short one of a stall is soon forgotten. Listeners are patient with a server
+     * whose link was full, so its cover lasts until they have surely heard that it no longer is.
+     */
+    private boolean recoversFromQueue() {
+        long longestNs = MEMORY_NS + Timing.MAX_AGE_NS;
+        return nowNs - queuedNs
+                < (overrunNs >= queuedSinceNs ? longestNs : Math.min(longestNs, queuedNs - queuedSinceNs));
     }
 
     /** See {@link Outlook#hasHelp}. */
@@ -306,21 +314,29 @@ public final class Pace {
             roundWasHeldUp = true;
             roundNs = timeNs;
         }
+        boolean wasQueued = queuedNs == nowNs;
         nowNs = timeNs;
         estimate.measure(newCpu, elapsedNs);
         saturatedNs = isSaturated() ? nowNs : saturatedNs;
         // Listeners take the time that a slow wave needs for a queue.
         link = wasSaturated() && !isCongested() ? OwnLink.CALM : newLink;
         suspectNs = link.isSuspect() || isBehind() ? nowNs : suspectNs;
-        queuedNs = link.queueNs() > 0 ? nowNs : queuedNs;
+        if (link.queueNs() > 0) {
+            queuedSinceNs = wasQueued || recoversFromQueue() ? queuedSinceNs : nowNs;
+            queuedNs = nowNs;
+        }
         crowd = isCongested() ? Math.max(crowd, link.listeners()) : 0;
         if (link.listeners() * FEW_IN < crowd) { // Those who filled it have gone.
             overrunNs = Long.MIN_VALUE / 2;
             allOverrunNs = overrunNs;
         }
-        overruns.add(link.isFull() && !isCongested() ? 1 : 0);
-        overrunNs = link.isFull() ? nowNs : overrunNs;
-        allOverrunNs = link.isFullForAll() ? nowNs : allOverrunNs;
+        // A host that stalls holds everybody up too. While standbys can help, there is time to see which it is.
+        notFullNs = link.isFull() ? notFullNs : nowNs;
+        if (link.isFull() && (!hasHelp || isCongested() || nowNs - notFullNs >= Downlink.PATIENCE_NS)) {
+            overruns.add(isCongested() ? 0 : 1);
+            overrunNs = nowNs;
+            allOverrunNs = link.isFullForAll() ? nowNs : allOverrunNs;
+        }
         int wanted = nowNs - raisedNs >= Steps.ROUND_NS ? wanted() : step;
         if (wanted > step) {
             raisedNs = nowNs;
