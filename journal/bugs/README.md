@@ -198,6 +198,8 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A server that was split off with its listeners doubled a capped room](joins/split-server-doubles-a-cap.md)
 - [A cell that came back got none of a capped room's seats](joins/returning-cell-gets-no-quota.md)
 - [A browser misses the seat that is kept for it (open)](joins/browser-misses-its-reserved-seat.md)
+- [A client whose answers all came a second late never got in](joins/no-answer-for-ten-seconds.md)
+- [Seats that only looked free hid those that were](joins/deserted-seats-hide-free-ones.md)
 
 ## Keys and tokens
 

@@ -8,16 +8,19 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The audio of sessions that a rejoining crowd has left takes the time that its joins need. */
 class LeftBehindTest {
     private static final int CROWD = 1000;
 
-    private final Show show = new Show(Scale.of(1, 1, 3 * CROWD), 1);
-    private final List<Phone> seated = show.seat(CROWD, 20);
+    private Show show;
+    private List<Phone> seated;
 
     @Test
     void itStopsWithinHalfASecondAndThoseWhoStayedLoseNoFrame() {
+        seatOn(1);
         List<Phone> stayed = seated.subList(0, CROWD / 20);
         List<Phone> gone = seated.subList(CROWD / 20, CROWD);
         gone.forEach(phone -> phone.process.kill());
@@ -32,6 +35,7 @@ class LeftBehindTest {
 
     @Test
     void aWayInThatStandsStillDuringARushHoldsNobodysAudio() {
+        seatOn(1);
         rush(200);
         long untilNs = show.world.nowNs() + 300 * Timing.MS;
         show.accessNs = (from, _) -> show.byAddress.containsKey(from) ? Math.max(0, untilNs - show.world.nowNs()) : 0;
@@ -40,8 +44,30 @@ class LeftBehindTest {
         assertThat(seated).allMatch(phone -> phone.missed == 0 && phone.gapMs() < 100);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600})
+    void itsStandbysDoNotPlayForAServerThatDiesButThoseOfTheOthersDo(int diesAfterMs) {
+        seatOn(2);
+        List<Phone> stayed = seated.subList(0, CROWD / 10);
+        List<Phone> gone = seated.subList(CROWD / 10, 2 * CROWD);
+        gone.forEach(phone -> phone.process.kill());
+        show.world.after(diesAfterMs * Timing.MS, () -> show.kill(show.nodes(Role.VOICE, 0).getFirst()));
+
+        rush(800);
+        gone.forEach(Phone::startCounting);
+        show.run(1000);
+
+        assertThat(gone.stream().mapToLong(phone -> phone.receivedAudio).sum()).isZero();
+        assertThat(stayed.stream().mapToLong(Phone::gapMs).max().orElseThrow()).isLessThan(300);
+    }
+
+    private void seatOn(int servers) {
+        show = new Show(Scale.of(1, servers, 4 * CROWD), 1);
+        seated = show.seat(servers * CROWD, 20);
+    }
+
     private void rush(int ms) {
-        show.nodes(Role.VOICE, 0).getFirst().process().setWorkNs(Timing.MS);
+        show.nodes(Role.VOICE, 0).forEach(server -> server.process().setWorkNs(2 * Timing.MS));
         for (int n = 0; n < ms; n++) {
             show.phone(show.token("newcomer" + n), ListenerOptions.DEFAULT, 20);
             show.run(1);

@@ -118,6 +118,16 @@ public final class Connection implements Liveness.Listener {
     }
 
     @Override
+    public void holdStandby() {
+        if (standing() == Standing.STANDING_BY && greeting == null) {
+            if (playback().plays()) {
+                challenge();
+            }
+            holdAudio();
+        }
+    }
+
+    @Override
     public void challenge() {
         send(new Reply.Challenge(0));
     }

@@ -76,6 +76,9 @@ final class Liveness {
         /** Until it is next heard. */
         void holdAudio();
 
+        /** If it stands by, its server's absence starts no audio until it is next heard. */
+        void holdStandby();
+
         /** Ends its lease now. */
         void expire();
     }
@@ -152,6 +155,7 @@ final class Liveness {
             if (lacksTime && !holdsUnanswered && pingShare < DESERTED_SHARE) {
                 holdsUnanswered = true;
                 unanswered.forEach(Listener::holdAudio);
+                all.forEach(Listener::holdStandby);
             }
             check();
         } else {

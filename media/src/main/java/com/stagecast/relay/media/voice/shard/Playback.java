@@ -237,7 +237,7 @@ final class Playback extends Recipient {
         place(
                 (isSeated && !inDoubt) || (nowNs < coverEndNs && !playsUnasked() && !budget.isCutOff(nowNs))
                         ? ""
-                        : behind,
+                        : inDoubt ? NOBODY : behind,
                 nowNs);
     }
 
