@@ -45,6 +45,7 @@ final class Desk {
     private final Map<String, Account> accounts = new HashMap<>();
     private final Set<String> opening = new HashSet<>();
     private final Writer out = new Writer();
+    private boolean knowsSeats;
 
     /** The exchange with one server under one lease. */
     private static final class Account {
@@ -117,6 +118,7 @@ final class Desk {
     }
 
     void announce(Link server) {
+        knowsSeats = knowsSeats || lookout.hasAllReports();
         ServerLease lease = table.lease(server.node());
         Account account = accountOf(server);
         send(
@@ -124,7 +126,8 @@ final class Desk {
                 new DirectoryMessage.Leading(
                         lease == null ? 0 : lease.id(),
                         lookout.recordedNs() / 1000,
-                        account == null ? 0 : account.lastBatch));
+                        account == null ? 0 : account.lastBatch,
+                        knowsSeats));
     }
 
     private @Nullable Account accountOf(Link server) {

@@ -67,8 +67,9 @@ public sealed interface DirectoryMessage {
      *
      * @param recordedUs on its own clock: the earliest that a live server's {@link Heartbeat} states
      * @param received the number of the last batch that it has taken under that lease, answered or not
+     * @param knowsSeats whether the servers have reported their seats to it. Until then it can miss a join's earlier seat
      */
-    record Leading(long lease, long recordedUs, long received) implements DirectoryMessage {}
+    record Leading(long lease, long recordedUs, long received, boolean knowsSeats) implements DirectoryMessage {}
 
     /**
      * Asks for a lease in place of the one held. The leader first proves through the log that it still leads, and a server draws a
@@ -181,8 +182,8 @@ public sealed interface DirectoryMessage {
                         .bool(hasUnlisted)
                         .u64(recordedUs)
                         .list(partners, (to, tag) -> to.varint(tag));
-            case Leading(long lease, long recordedUs, long received) ->
-                out.u8(2).varint(lease).u64(recordedUs).varint(received);
+            case Leading(long lease, long recordedUs, long received, boolean knowsSeats) ->
+                out.u8(2).varint(lease).u64(recordedUs).varint(received).bool(knowsSeats);
             case Open(long nonce, long heldLease) -> out.u8(3).u64(nonce).varint(heldLease);
             case Opened(long nonce, long lease) -> out.u8(4).u64(nonce).varint(lease);
             case Batch(long lease, long number, List<Seat.Report> seats) ->
@@ -224,7 +225,7 @@ public sealed interface DirectoryMessage {
                         in.bool(),
                         in.u64(),
                         in.list(Reader::count));
-            case 2 -> new Leading(in.varint(), in.u64(), in.varint());
+            case 2 -> new Leading(in.varint(), in.u64(), in.varint(), in.bool());
             case 3 -> new Open(in.u64(), in.varint());
             case 4 -> new Opened(in.u64(), in.varint());
             case 5 -> new Batch(in.varint(), in.varint(), in.list(Seat.Report::read));

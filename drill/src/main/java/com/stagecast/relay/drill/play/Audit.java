@@ -56,6 +56,7 @@ final class Audit {
         private volatile @Nullable Seating seating;
         private volatile long departedNs = Long.MAX_VALUE;
         private volatile boolean acknowledged;
+        private boolean wasRead; // the crew's
         private volatile boolean troubled;
         private volatile boolean listened;
         private volatile long toldNs;
@@ -71,10 +72,15 @@ final class Audit {
             toldNs = stage.nowNs();
             troubled = hasOwnTroubles;
             seating = departedNs == Long.MAX_VALUE ? now : null; // one whose room is ending may still get its seat
-            if (now != null && !acknowledged) {
-                acknowledged = true;
+            if (now != null && !wasRead) {
+                wasRead = true;
                 stage.soon(this::read);
             }
+        }
+
+        /** It may not listen yet. */
+        void onAcknowledged() {
+            acknowledged = true;
         }
 
         void onDeparted(long nowNs) {

@@ -194,6 +194,9 @@ final class Visit implements ListenerEvents {
             }
             ear.onSeated(now.server(), now.cell(), nowNs);
         }
+        if (subject != null) {
+            subject.onAcknowledged();
+        }
         sit(now);
     }
 
@@ -241,7 +244,9 @@ final class Visit implements ListenerEvents {
 
     private void checkAnswered(long nowNs) {
         boolean awaited = ear.who().server().isEmpty() && !troubled;
-        if (awaited && nowNs - answeredNs > ANSWER_DUE_NS && stage.programme.faultyNs(answeredNs, nowNs) == 0) {
+        if (awaited
+                && nowNs - answeredNs - place.crew.host.stalledNs(answeredNs, nowNs) > ANSWER_DUE_NS
+                && stage.programme.faultyNs(answeredNs, nowNs) == 0) {
             tally.count(
                     Key.HALF_JOINS,
                     nowNs,

@@ -74,6 +74,9 @@ final class Outbox {
     /** Seats on which the leader has yet to rule. */
     private final Set<Seat> pending = new LinkedHashSet<>();
 
+    /** Joins whose earlier seat a new leader has not found. They are put to it again once it has every server's seats. */
+    private final Set<Seat> tooEarly = new LinkedHashSet<>();
+
     private final Set<Seat.At> covers = new LinkedHashSet<>(); // since the last heartbeat
     private final SequencedMap<Long, Sent> unanswered = new LinkedHashMap<>();
     private final Writer out = new Writer();
@@ -89,6 +92,9 @@ final class Outbox {
     /** The batch that completes the record, after a new lease or an outage. */
     private long caughtUpAt = Long.MAX_VALUE;
 
+    /** The last batch that was sent before the leader was known to have every server's seats. */
+    private long lastEarlyBatch = Long.MAX_VALUE;
+
     private boolean saidCaughtUp;
     private long heartbeatAtNs;
     private long batchAtNs;
@@ -101,7 +107,8 @@ final class Outbox {
         /** The seats whose joins wait for a verdict. */
         List<Seat> joining();
 
-        void onVerdict(Seat.Report report, Verdict verdict);
+        /** @param isEarly whether the leader may have lacked some servers' seats */
+        void onVerdict(Seat.Report report, Verdict verdict, boolean isEarly);
 
         void onReplaced(Seat.At winner);
 
@@ -139,6 +146,7 @@ final class Outbox {
         boolean isFree = claims.highestGeneration(seat) == 0;
         if (isFree) {
             pending.remove(seat);
+            tooEarly.remove(seat);
             unlisted.remove(seat);
         }
         if (isFree && !told) {
@@ -147,6 +155,10 @@ final class Outbox {
         } else {
             changed.put(seat, told);
         }
+    }
+
+    void askAgainWhenAllSeatsAreKnown(Seat seat) {
+        tooEarly.add(seat);
     }
 
     void onTakenUp(Seat seat) {
@@ -273,6 +285,11 @@ final class Outbox {
             received = Math.max(received, leading.received());
             pending.forEach(seat -> changed.putIfAbsent(seat, true));
             pending.clear();
+            if (leading.knowsSeats()) {
+                lastEarlyBatch = Math.min(lastEarlyBatch, lastNumber);
+                tooEarly.forEach(seat -> changed.putIfAbsent(seat, true));
+                tooEarly.clear();
+            }
             hearer.onAllRecorded(from.clock().earliestLocalNs(leading.recordedUs(), env.nowNs()));
         } else {
             // The sender may be a deposed leader, so the present lease is kept until another is granted.
@@ -300,7 +317,7 @@ final class Outbox {
             Seat.Report report = sent.batch().seats().get(i);
             if (report.highest() != 0) {
                 note(report.seat(), answer.verdicts().get(i).ruling());
-                hearer.onVerdict(report, answer.verdicts().get(i));
+                hearer.onVerdict(report, answer.verdicts().get(i), answer.number() <= lastEarlyBatch);
             }
         }
     }
@@ -329,6 +346,8 @@ final class Outbox {
         movedInNs.clear();
         changed.clear();
         pending.clear();
+        tooEarly.clear();
+        lastEarlyBatch = Long.MAX_VALUE;
         takeUps.clear();
         unreported.clear();
         unreported.addAll(claims.seats());

@@ -83,8 +83,8 @@ public final class Roster {
             }
 
             @Override
-            public void onVerdict(Seat.Report report, Verdict verdict) {
-                settle(report, verdict);
+            public void onVerdict(Seat.Report report, Verdict verdict, boolean isEarly) {
+                settle(report, verdict, isEarly);
             }
 
             @Override
@@ -388,7 +388,7 @@ public final class Roster {
         return genuine;
     }
 
-    private void settle(Seat.Report report, Verdict verdict) {
+    private void settle(Seat.Report report, Verdict verdict, boolean isEarly) {
         for (Claim claim : claims.on(report.seat())) {
             if (verdict.ruling() == Ruling.ADMITTED && claim.generation <= report.highest()) {
                 claim.standing = Seat.Standing.ADMITTED;
@@ -396,14 +396,17 @@ public final class Roster {
             if (claim.state == Claim.State.COMMITTING
                     && claim.generation <= report.joining()
                     && verdict.ruling() != Ruling.PENDING) {
-                judge(claim, report, verdict);
+                judge(claim, report, verdict, isEarly);
             }
         }
         yieldTo(report.seat().at(Math.max(report.seated(), verdict.seated())));
     }
 
-    private void judge(Claim join, Seat.Report report, Verdict verdict) {
-        if (join.needsEarlierSeat && !verdict.hasEarlierSeat()) {
+    private void judge(Claim join, Seat.Report report, Verdict verdict, boolean isEarly) {
+        boolean lacksSeat = join.needsEarlierSeat && !verdict.hasEarlierSeat();
+        if (lacksSeat && isEarly) {
+            outbox.askAgainWhenAllSeatsAreKnown(join.seat());
+        } else if (lacksSeat) {
             refuse(join, Reason.OVERLOADED, "seat_lost");
         } else if (verdict.ruling() == Ruling.REFUSED) {
             Room room = catalog.room(join.seat().room());

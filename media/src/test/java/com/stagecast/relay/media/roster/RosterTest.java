@@ -160,7 +160,7 @@ class RosterTest implements Machine {
             }
             case DirectoryMessage other -> {
                 heartbeat = (DirectoryMessage.Heartbeat) other;
-                yield new DirectoryMessage.Leading(LEASE, 0, 0);
+                yield new DirectoryMessage.Leading(LEASE, 0, 0, true);
             }
         };
         batches += reply instanceof DirectoryMessage.Recorded ? 1 : 0;

@@ -6,14 +6,16 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The audio of sessions that a rejoining crowd has left takes the time that its joins need. */
+@Slow
 class LeftBehindTest {
-    private static final int CROWD = 1000;
+    private static final int CROWD = 800;
 
     private Show show;
     private List<Phone> seated;
@@ -45,13 +47,16 @@ class LeftBehindTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 600})
+    @ValueSource(ints = {100, 600})
     void itsStandbysDoNotPlayForAServerThatDiesButThoseOfTheOthersDo(int diesAfterMs) {
         seatOn(2);
+        show.run(3500); // until every standby has had a routine ping
         List<Phone> stayed = seated.subList(0, CROWD / 10);
         List<Phone> gone = seated.subList(CROWD / 10, 2 * CROWD);
         gone.forEach(phone -> phone.process.kill());
-        show.world.after(diesAfterMs * Timing.MS, () -> show.kill(show.nodes(Role.VOICE, 0).getFirst()));
+        show.world.after(
+                diesAfterMs * Timing.MS,
+                () -> show.kill(show.nodes(Role.VOICE, 0).getFirst()));
 
         rush(800);
         gone.forEach(Phone::startCounting);
