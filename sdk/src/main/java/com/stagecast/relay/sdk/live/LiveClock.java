@@ -68,7 +68,7 @@ public final class LiveClock<T> {
         } else if (!mayHavePaused && found.verdict() == Verdict.UNSURE) {
             takeUpTo(first.startNs, due, nowNs);
         }
-        boolean waitingHelps = found.verdict() == Verdict.UNSURE && !isBetweenBursts;
+        boolean waitingHelps = (found.verdict() == Verdict.UNSURE || timeline.hasJustStepped()) && !isBetweenBursts;
         if (lagNs() < (waitingHelps ? Timeline.NEAR_NS + 1 : Timing.MAX_AGE_NS)) {
             takeUpTo(timeline.startNs(), due, nowNs);
         }

@@ -78,6 +78,11 @@ final class Timeline {
         return burst.gainNs() > NEAR_NS + trend.spreadNs();
     }
 
+    /** Whether the last sound may be the first after a pause, whatever those before it have shown. */
+    boolean hasJustStepped() {
+        return trend.latest(0).stepNs > 0;
+    }
+
     boolean hasBegun() {
         return hasBegun;
     }
