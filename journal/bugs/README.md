@@ -524,6 +524,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 ## Raft and storage
 
 - [A follower acknowledged an entry that it had not synced](storage/acknowledged-before-sync.md)
+- [A faulty recorder could stop the whole registry](storage/recorder-that-lies.md)
 - [A group whose disk had been full never elected a leader again](storage/candidate-on-a-full-disk.md)
 - [A group has no leader if only a leaving member has the change of members](storage/change-only-at-a-leaver.md)
 - [A power cut during `records set-members` left the group without a leader for good](storage/cut-in-a-change-of-members.md)

@@ -50,7 +50,6 @@ public final class RandomUpgrades {
 
     private static final String SHOW = """
             name = "upgrade"
-            seed = %d
             speaker_link = "near"
             listener_clients = { sdk = 0.5, webrtc = 0.3, websocket = 0.2 }
             listener_links = { near = 0.6, far = 0.4 }
@@ -117,7 +116,7 @@ public final class RandomUpgrades {
         this.seed = seed;
         this.base = base;
         dice = new Dice(seed);
-        scenario = Scenario.parse(SHOW.formatted(seed));
+        scenario = Scenario.parse("seed = " + seed + "\n" + SHOW);
         cluster = SimCluster.start(scenario.scale(), seed, base);
         rollout = new Rollout(cluster);
         for (String cell : List.of("cell-1", "cell-2")) {

@@ -94,7 +94,7 @@ record Codec(Method method, List<String> parameters) {
                 .flatMap(each -> each.code().orElseThrow().elementStream())
                 .filter(LocalVariable.class::isInstance)
                 .map(LocalVariable.class::cast)
-                .sorted(Comparator.comparing(LocalVariable::slot))
+                .sorted(Comparator.comparingInt(LocalVariable::slot))
                 .map(variable -> variable.name().stringValue())
                 .filter(name -> !name.equals(THIS))
                 .limit(method.getParameterCount())

@@ -205,7 +205,7 @@ final class Liar implements Samples.Source {
             field.setAccessible(true);
             return field.get(owner);
         } catch (ReflectiveOperationException e) {
-            throw new AssertionError(e);
+            throw new LinkageError(owner.getClass() + " has no field " + name, e);
         }
     }
 }
