@@ -34,9 +34,10 @@ Each entry is the share of frames delivered on clean links, and then the longest
 | Both, asking after 100 ms | 99.94%, 206 ms | 99.66%, 421 ms | 97.8%, 1.8 s |
 | Both, asking after 300 ms | 99.98%, 206 ms | not run | 97.5%, 2.4 s |
 | Before, seeds 3 and 4, which were not tuned to | 96.9%, 6.7 s; 100%, 138 ms | 99.6%, 291 ms; 91.2%, 12 s | 97.6%, 7.6 s; 84.1%, 21 s |
-| After | MILD3; 100%, 133 ms | 100%, **611 ms**; 97.9%, 4.6 s | 99.93%, 637 ms; 97.8%, 2.5 s |
+| After | 99.98%, 391 ms; 100%, 133 ms | 100%, **611 ms**; 97.9%, 4.6 s | 99.93%, 637 ms; 97.8%, 2.5 s |
 
 Those six runs thinned 445,000 frames before, and none after.
+Fourteen random schedules of faults on such hosts broke no limit but that on gaps, which three did.
 
 ## A server's host that stalls
 
@@ -48,7 +49,7 @@ We then held up all of one server's datagrams for 270 ms, five times. Nearly all
 | A queue keeps it gray for as long again as the queue lasted | 8.4 |
 | While standbys have time, its link is full only after 400 ms | 4.9 |
 
-Repairs that seem to fill a link now make it slow, and no longer thinned. On four seeds of `slow-machines.toml` they had thinned up to 53 listeners, for next to no frames.
+Repairs that seem to fill a link now make it slow, and no longer thinned. In `slow-machines.toml` they had thinned up to 53 listeners, for next to no frames.
 
 ## Do moves help?
 
@@ -62,7 +63,7 @@ Repairs that seem to fill a link now make it slow, and no longer thinned. On fou
 | As it was, and nearly full only if the standbys lack time | 483, 3.8%, 1,361 | 242, 3.1%, 841 | 191, 8.1%, 778 | 179, 1.0%, 397 |
 | As it was, and listeners of nearly full servers ask their standby | 269, 3.9%, 1,268 | 213, 3.3%, 707 | not run | not run |
 
-Moves save a fifth to two fifths of the standbys' frames, and shorten gaps only on the worst seed. Elsewhere they fill the servers that are merely middling. So they are cut back to servers whose stalls the roll call cannot wait out, which keeps the saving with 45% fewer moves.
+Moves save a sixth to two fifths of the standbys' frames, and shorten gaps only on the worst seed. Elsewhere they fill the servers that are merely middling. So they are cut back to servers whose stalls the roll call cannot wait out, which keeps the saving with 45% fewer moves.
 Seeds 301 and 302 move nobody, and meet every limit either way. **Three of these six seeds still miss one.**
 
 ## What failed, and wrong guesses
