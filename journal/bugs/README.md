@@ -85,6 +85,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [In a real drain most WebRTC listeners skipped or repeated audio](browsers/drain-skips-the-changeover.md)
 - [Each change of room dialled a dead server first](browsers/change-of-room-dials-a-lost-server.md)
 - [A standby that took a stock player back did not shut its server out](browsers/owner-not-shut-out-after-a-hand-back.md)
+- [Repeats and late frames on WebRTC in a full cell](browsers/repeats-and-late-frames-in-a-full-cell.md)
 
 ## The floor and fencing
 
