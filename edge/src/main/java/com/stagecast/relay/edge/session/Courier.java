@@ -11,7 +11,11 @@ import java.util.concurrent.Executor;
  * It tells the server's controller what that work costs there, and how long it waits. Call it on the voice server's thread.
  */
 public final class Courier {
+    /** A thread that spends less on audio is not late because of it, and larger bundles or fewer listeners would not help. */
+    private static final double SLIGHT_LOAD = 0.25;
+
     private final Env env;
+    private final double leastLoad;
     private final Executor thread;
     private final Mailbox back;
     private final ThreadPace pace;
@@ -21,6 +25,16 @@ public final class Courier {
 
     /** {@code env} is the voice server's, and {@code thread} runs its tasks in order. */
     public Courier(Env env, Executor thread, ThreadPace pace) {
+        this(env, thread, pace, 0);
+    }
+
+    /** For a thread that has much else to do. Its waits count as the server's only while audio keeps it busy. */
+    public static Courier besideOtherWork(Env env, Executor thread, ThreadPace pace) {
+        return new Courier(env, thread, pace, SLIGHT_LOAD);
+    }
+
+    private Courier(Env env, Executor thread, ThreadPace pace, double leastLoad) {
+        this.leastLoad = leastLoad;
         this.env = env;
         this.thread = thread;
         this.pace = pace;
@@ -67,6 +81,6 @@ public final class Courier {
             windowNs = endedNs;
             busyNs = 0;
         }
-        pace.onReport(load, endedNs - givenNs);
+        pace.onReport(load, load >= leastLoad ? endedNs - givenNs : 0);
     }
 }

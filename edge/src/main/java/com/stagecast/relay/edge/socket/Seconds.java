@@ -55,7 +55,7 @@ final class Seconds {
     }
 
     private void await(int group) {
-        long momentNs = firstNs + group * STRIDE * Timing.SECOND / GROUPS;
+        long momentNs = firstNs + Timing.SECOND * group * STRIDE / GROUPS;
         long sinceNs = Math.floorMod(thread.ticker().nanoTime() - momentNs, Timing.SECOND);
         thread.schedule(() -> tick(group), Timing.SECOND - sinceNs, TimeUnit.NANOSECONDS);
     }

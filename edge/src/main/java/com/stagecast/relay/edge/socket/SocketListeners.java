@@ -87,8 +87,8 @@ final class SocketListeners {
         }
 
         private Waves<SocketPlayback, SocketWave> open(EventLoop thread) {
-            Courier courier =
-                    couriers.computeIfAbsent(thread, _ -> new Courier(sockets.env, thread, sockets.voice.threadPace()));
+            Courier courier = couriers.computeIfAbsent(
+                    thread, _ -> Courier.besideOtherWork(sockets.env, thread, sockets.voice.threadPace()));
             Schedule schedule = audio.schedule();
             return new Waves<>(schedule, (form, behind) -> new SocketWave(sockets, courier, schedule, form, behind));
         }

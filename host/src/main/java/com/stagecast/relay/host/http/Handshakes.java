@@ -10,6 +10,8 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +21,16 @@ import org.jspecify.annotations.Nullable;
 final class Handshakes {
     private static final long SWEEP_NS = Timing.SECOND;
 
+    /** While hellos are held back one is answered this often, since it may be a speaker's. */
+    private static final long TRICKLE_NS = 25 * Timing.MS;
+
+    private static final Runnable NAP = () -> LockSupport.parkNanos(5 * Timing.MS);
+
     private final FairQueue<Turn> hellos = new FairQueue<>();
     private final FairQueue<Runnable> laterSteps = new FairQueue<>();
     private final ThreadPoolExecutor pool;
+    private BooleanSupplier isHeld = () -> false;
+    private long answeredNs = System.nanoTime() - TRICKLE_NS;
     private boolean helloIsNext;
     private long sweptNs = System.nanoTime();
 
@@ -56,6 +65,10 @@ final class Handshakes {
         pool.allowCoreThreadTimeOut(true);
     }
 
+    synchronized void holdHellosWhile(BooleanSupplier condition) {
+        isHeld = condition;
+    }
+
     /** Queues the answer to a hello. The port's limit on connections bounds how many wait. */
     Turn begin(Address host, Runnable answer) {
         Turn turn = new Turn(answer);
@@ -85,12 +98,17 @@ final class Handshakes {
             hellos.removeOldest(turn -> turn.work.get() == null);
         }
         helloIsNext = !helloIsNext;
-        while ((helloIsNext || laterSteps.isEmpty()) && !hellos.isEmpty()) {
+        boolean holds = isHeld.getAsBoolean() && System.nanoTime() - answeredNs < TRICKLE_NS;
+        while (!holds && (helloIsNext || laterSteps.isEmpty()) && !hellos.isEmpty()) {
             Runnable answer = hellos.newest().work.getAndSet(null);
             if (answer != null) {
+                answeredNs = System.nanoTime();
                 return answer;
             }
         }
-        return laterSteps.isEmpty() ? null : laterSteps.next();
+        if (laterSteps.isEmpty()) {
+            return hellos.isEmpty() ? null : NAP;
+        }
+        return laterSteps.next();
     }
 }

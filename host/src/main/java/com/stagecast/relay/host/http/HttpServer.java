@@ -30,6 +30,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,13 +52,15 @@ public final class HttpServer implements AutoCloseable {
 
     private final EventLoopGroup threads;
     private final Channel listener;
+    private final Handshakes handshakes;
 
     static {
         // It takes a stack trace for one buffer in 128, which is a twentieth of what a WebSocket's audio costs.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     }
 
-    private HttpServer(EventLoopGroup threads, Channel listener) {
+    private HttpServer(EventLoopGroup threads, Channel listener, Handshakes handshakes) {
+        this.handshakes = handshakes;
         this.threads = threads;
         this.listener = listener;
     }
@@ -118,6 +121,7 @@ public final class HttpServer implements AutoCloseable {
         }
         EventLoopGroup group =
                 new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory("http", true), stack.io());
+        Handshakes handshakes = new Handshakes(threads, onTlsThread);
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
                 .channel(stack.listener())
@@ -128,13 +132,7 @@ public final class HttpServer implements AutoCloseable {
                                 .maxMessagesPerRead(ACCEPTS_PER_PASS))
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 1024, READ_BYTES))
                 .childHandler(new Connections(
-                        stack,
-                        tls,
-                        routes,
-                        counters,
-                        new Places(maxConnections, counters),
-                        budget,
-                        new Handshakes(threads, onTlsThread)))
+                        stack, tls, routes, counters, new Places(maxConnections, counters), budget, handshakes))
                 .bind(local)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -142,12 +140,17 @@ public final class HttpServer implements AutoCloseable {
             throw new IOException(
                     "cannot bind TCP " + local + ": " + bound.cause().getMessage(), bound.cause());
         }
-        return new HttpServer(group, bound.channel());
+        return new HttpServer(group, bound.channel(), handshakes);
     }
 
     /** The kind of UDP socket that can share a connection's thread. */
     public static Class<? extends DatagramChannel> datagramsBeside(Channel connection) {
         return connection instanceof NioSocketChannel ? NioDatagramChannel.class : EpollDatagramChannel.class;
+    }
+
+    /** New TLS connections then wait at almost no cost, apart from a few. Any thread may ask the condition. */
+    public void holdHellosWhile(BooleanSupplier condition) {
+        handshakes.holdHellosWhile(condition);
     }
 
     /** Runs a task on each of the server's threads. */

@@ -7,7 +7,9 @@ import com.stagecast.relay.testing.RealTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +41,29 @@ class HandshakesTest {
     @AfterEach
     void release() {
         released.complete(null);
+    }
+
+    @Test
+    void hellosThatAreHeldBackTrickleWhileBegunHandshakesGoOnAndAllAreServedAfterwards() throws Exception {
+        AtomicBoolean isHeld = new AtomicBoolean(true);
+        handshakes.holdHellosWhile(isHeld::get);
+        CountDownLatch unserved = new CountDownLatch(MANY);
+        CountDownLatch steps = new CountDownLatch(MANY);
+        for (int i = 0; i < MANY; i++) {
+            handshakes.begin(GREEDY, unserved::countDown);
+            handshakes.of(GREEDY).execute(steps::countDown);
+        }
+        CompletableFuture<Void> newest = new CompletableFuture<>();
+        handshakes.begin(HONEST, () -> newest.complete(null));
+        long startNs = System.nanoTime();
+        release();
+        steps.await();
+        newest.get();
+
+        long served = MANY - unserved.getCount();
+        assertThat(served).isLessThanOrEqualTo(1 + (System.nanoTime() - startNs) / 25_000_000);
+        isHeld.set(false);
+        unserved.await();
     }
 
     @ParameterizedTest

@@ -57,6 +57,9 @@ import java.util.function.Function;
  * on a thread of its own. A server with one thread has no shards, and the hub does that work too.
  */
 public final class VoiceServer implements Machine {
+    /** A queue of joins that is this long keeps the workers busy until more connections have been made. */
+    private static final long ENOUGH_WAITING_NS = 200 * Timing.MS;
+
     private final Env env;
     private final Mesh mesh;
     private final Roster roster;
@@ -81,6 +84,7 @@ public final class VoiceServer implements Machine {
     private OwnLink link = OwnLink.CALM;
     private boolean isQueueShared; // with the standbys, so that their cover would only add to it
     private long stepAtNs;
+    private volatile boolean isPressed;
 
     public VoiceServer(NodeContext context) {
         this(context, VoiceOptions.DEFAULT);
@@ -171,6 +175,14 @@ public final class VoiceServer implements Machine {
 
     public Receipts receipts() {
         return seats.credentials.receipts;
+    }
+
+    /**
+     * For any thread: whether a newcomer would now wait, or be refused, for lack of time. A browser pays for its TLS before it can
+     * be told so, and a crowd that does takes the time from the joins that could be served.
+     */
+    public boolean isPressed() {
+        return isPressed;
     }
 
     public ThreadPace threadPace() {
@@ -283,6 +295,8 @@ public final class VoiceServer implements Machine {
                         outlook,
                         nowNs)
                 .worst(inShards.strain());
+        isPressed = strain.isFull()
+                || (admission.vacancy().hasSeat() ? queues.waitNs() > ENOUGH_WAITING_NS : sender.pace.wasRushed());
         framesPerDatagram.set(Math.min(strain.cycle(), Pace.MOST_FRAMES));
         return strain;
     }

@@ -29,6 +29,9 @@ final class WebRtcLink implements Machine, SocketLine.Events {
     private static final long ANSWER_MARGIN_NS = 150 * Timing.MS;
     private static final long HURRY_EVERY_NS = 1100 * Timing.MS;
 
+    private static final int MISSING_PACKETS = 5;
+    private static final long OVERTAKEN_NS = 200 * Timing.MS;
+
     private final PeerPort port;
     private final Env env;
     private final WebListener.Setting setting;
@@ -49,6 +52,9 @@ final class WebRtcLink implements Machine, SocketLine.Events {
     private long hurriedNs = Long.MIN_VALUE / 2;
     private long askedNs = NEVER;
     private long judgedNs;
+    private long countedNs;
+    private int packetsCounted;
+    private long blockedAtNs = NEVER;
     private long unfedSinceNs = NEVER;
 
     private enum State {
@@ -139,6 +145,7 @@ final class WebRtcLink implements Machine, SocketLine.Events {
         comeUpIfReady();
         long dueNs = Math.min(watchLine(line), watchPeer());
         dueNs = plays() ? Math.min(dueNs, watchPulse(line)) : dueNs;
+        dueNs = plays() ? Math.min(dueNs, watchUdp()) : dueNs;
         return player == null || state == State.CLOSED ? dueNs : Math.min(dueNs, player.onTick());
     }
 
@@ -165,6 +172,7 @@ final class WebRtcLink implements Machine, SocketLine.Events {
                 if (plays()) {
                     events.onStatus(this, message);
                     watchFeed(message);
+                    countPackets(message.path("packets").asInt());
                 }
             }
             default -> {}
@@ -207,6 +215,30 @@ final class WebRtcLink implements Machine, SocketLine.Events {
         }
     }
 
+    /** It goes by the first status since a packet last came, as web/src/udp-watch.ts does. */
+    private void countPackets(int sent) {
+        if (packetNs() >= countedNs) {
+            countedNs = env.nowNs();
+            packetsCounted = sent;
+        } else if (sent - packetsCounted >= MISSING_PACKETS) {
+            blockedAtNs = Math.min(blockedAtNs, env.nowNs() + OVERTAKEN_NS);
+        }
+    }
+
+    private long watchUdp() {
+        if (env.nowNs() >= blockedAtNs) {
+            if (packetNs() < Math.min(countedNs, blockedAtNs - OVERTAKEN_NS)) {
+                lose(Cause.UNREACHABLE, 0, null);
+            }
+            blockedAtNs = NEVER;
+        }
+        return blockedAtNs;
+    }
+
+    private long packetNs() {
+        return player == null ? 0 : player.packetNs();
+    }
+
     private long watchLine(SocketLine watched) {
         long dueNs = watched.statusNs + (status == null ? 2 * SILENT_NS : SILENT_NS);
         if (env.nowNs() >= dueNs) {
@@ -227,7 +259,7 @@ final class WebRtcLink implements Machine, SocketLine.Events {
     /** If neither audio nor a beacon comes, it asks the server for a sign of life. */
     private long watchPulse(SocketLine watched) {
         long nowNs = env.nowNs();
-        long beatNs = player == null ? 0 : player.packetNs();
+        long beatNs = packetNs();
         if (beatNs <= judgedNs || (lineHasEnded && beatNs > endedNs + ASK_AFTER_NS)) {
             return NEVER; // Each silence is judged once, and none after the standby has taken over.
         }

@@ -474,6 +474,7 @@ public final class RunningNode implements AutoCloseable {
         TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
         HttpServer server =
                 keep(HttpServer.startBesideAudio(voiceThreads(), config.bindOf(Service.EDGE), tls, routes, counters));
+        server.holdHellosWhile(voice.machine()::isPressed);
         if (hooks.putsAudioFirst()) {
             server.execute(Priority.MIXED::take);
         }
