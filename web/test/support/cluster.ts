@@ -68,7 +68,8 @@ lane = '${lane}'
     ];
     const port = Number(process.env.STAGECAST_TEST_PORT ?? 14000);
     const tables = nodes.map(
-      ([name, keys], i) => `[[node]]\nname = '${name}'\n${keys}\naddress = '127.0.0.1:${port + 10 * i}'\n`,
+      ([name, keys], i) =>
+        `[[node]]\nname = '${name}'\nmachine = '${name}'\n${keys}\naddress = '127.0.0.1:${port + 10 * i}'\n`,
     );
     await writeFile(join(cluster.dir, "cluster.toml"), tables.join("\n"));
     const printed = await cluster.#run(["up"], { _JAVA_OPTIONS: "-XX:TieredStopAtLevel=4 -Xms256m -Xmn32m" });
