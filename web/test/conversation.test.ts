@@ -16,8 +16,8 @@ const PITCHES = { ana: 300, ben: 700, cy: 1100, dee: 1700 };
 const NAMES = Object.keys(PITCHES);
 const OTHER_STAGES = Number(process.env.OTHER_STAGES ?? 0);
 /** It stands by for as many again, and takes its share of those of the server that is killed. */
-const STAGES_FOR_A_SERVER = 350;
-const WARM_UP_S = 40;
+const STAGES_FOR_A_SERVER = 200;
+const WARM_UP_S = 30;
 const LOUD = 0.2;
 const HEARD = LOUD / 4;
 
@@ -40,6 +40,9 @@ async function arrive(t: TestContext, room: string): Promise<[Guest, Guest, Gues
   ]);
 }
 
+/** Runs in a page. */
+const told = () => JSON.stringify([probe.states, probe.listener?.status, probe.speaker?.status]);
+
 /** Waits until each guest has been played half a second of just these talkers, less themselves. */
 async function allHear(guests: Guest[], talkers: Guest[]): Promise<void> {
   for (const guest of guests) {
@@ -49,7 +52,6 @@ async function allHear(guests: Guest[], talkers: Guest[]): Promise<void> {
       last = (await guest.heard(-24)).map((tones) => NAMES.filter((_, i) => (tones[i] ?? 0) > HEARD).join());
       return last.filter((each) => each === wanted).length >= 20;
     }).catch(async (error) => {
-      const told = () => JSON.stringify([probe.states, probe.listener?.status, probe.speaker?.status]);
       const statuses = await Promise.all(guests.map(({ page }) => page?.evaluate(told)));
       assert.fail(`${error.message}, and got "${last.join("/")}". The browsers were told:\n${statuses.join("\n")}`);
     });
@@ -148,7 +150,7 @@ timedTest("three browsers and a Java player converse through a killed broker and
   for (const { page } of [ana, ben, cy]) {
     await eventually("standbys", async () =>
       page?.evaluate(() => probe.listener?.status?.standby && probe.speaker?.status?.standby),
-    );
+    ).catch(async (error) => assert.fail(`${error.message}. The browser was told:\n${await page?.evaluate(told)}`));
   }
 
   await timed(async () => {

@@ -120,6 +120,17 @@ class RoomMoveTest {
         assertThat(stage.fencedFrames()).isEmpty();
     }
 
+    @Test
+    void norDoesItWaitOutTheLeaseOfAFormerBrokerThatAnswersLast() {
+        Stage stage = new Stage(4, 1);
+        String former = stage.catalog().broker(room(stage), Lane.A).name();
+        stage.harm((from, to, _) -> from.equals(former) && to.startsWith("registry") ? 60 * MS : 0);
+        move(stage);
+
+        assertThat(stage.grant("bob")).isLessThan(600 * MS);
+        assertThat(stage.fencedFrames()).isEmpty();
+    }
+
     /** Ann hears nothing of the move, and nor does the broker that the room leaves, which airs her until its lease ends. */
     @ParameterizedTest
     @ValueSource(strings = {"grant", "revoke", "end"})

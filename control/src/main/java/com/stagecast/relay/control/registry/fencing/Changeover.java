@@ -199,7 +199,9 @@ final class Changeover {
             // Until it is scheduled, a notice can be given again to a broker that has restarted, or lose its cue.
             return now + Math.min(untilCueNs - CUE_LEAD_NS, BrokerWatch.PROBE_INTERVAL_NS);
         }
-        if (silentAtNs == NEVER) {
+        boolean awaitsSlotLeft =
+                slotLeft.awaitsAnswer() && (askedNs == NEVER || now - askedNs < BrokerWatch.SILENT_AFTER_NS);
+        if (silentAtNs == NEVER && !awaitsSlotLeft) {
             silentAtNs =
                     Math.max(slotLeft.silentAtNs(), Math.max(sides.getFirst().silentAtNs, sides.getLast().silentAtNs));
             roundAtNs = silentAtNs == NEVER ? roundAtNs : now;

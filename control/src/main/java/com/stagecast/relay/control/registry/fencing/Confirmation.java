@@ -44,6 +44,7 @@ public final class Confirmation {
         long queryAtNs = NEVER;
         long retryNs = FIRST_RETRY_NS;
         String asked = "";
+        boolean hasAnswered;
 
         Watch(int slot) {
             this.slot = slot;
@@ -62,12 +63,20 @@ public final class Confirmation {
         return silentAtNs;
     }
 
+    /** Whether {@link #silentAtNs} waits out a lease, which an answer would cut short. */
+    boolean awaitsAnswer() {
+        return watches.stream()
+                .anyMatch(
+                        watch -> !watch.hasAnswered && !fence.isPast(Objects.requireNonNull(catalog.slot(watch.slot))));
+    }
+
     void onAck(Link broker, FenceMessage.Ack ack, long now) {
         for (Watch watch : watches) {
             if (ack.room() == fence.roomId() && watch.asked.equals(broker.node())) {
                 watch.silentAtNs =
                         Math.min(watch.silentAtNs, now + (fence.fast() ? 0 : Math.max(0, QUIET_NS - ack.quietNs())));
                 watch.queryAtNs = NEVER;
+                watch.hasAnswered = true;
             }
         }
     }
