@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.listen.StuckMark;
 import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.recorder.piece.Note;
@@ -96,7 +97,7 @@ final class Tape {
 
     /** Frames are noted as they come, late ones too. Only the assembly puts them in order, so none is given up for lost. */
     void onFrame(FrameBuffer frame, boolean isLive) {
-        if (frame.isMix() || seen.has(frame.grant(), frame.sequence())) {
+        if (frame.isMix() || seen.has(frame.grant(), frame.sequence()) || isBrokenTrack(frame)) {
             return;
         }
         if (frame.recording() != recording.id()) {
@@ -169,6 +170,16 @@ final class Tape {
         if (recording.isStopped()) {
             add(Note.writeStop(
                     note.clear(), recording.stoppedAtMs(), clock.of(recording.stoppedAtMs(), stopHeardAtMs)));
+        }
+    }
+
+    /** Only a faulty bridge sends one, and no file could be made with it. */
+    private static boolean isBrokenTrack(FrameBuffer frame) {
+        try {
+            var _ = Track.is(frame.grant()) ? Track.read(frame.toFrame()) : null;
+            return false;
+        } catch (MalformedException e) {
+            return true;
         }
     }
 

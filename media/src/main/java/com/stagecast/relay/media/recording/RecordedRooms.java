@@ -27,6 +27,9 @@ public final class RecordedRooms<T extends RecordedRooms.Follower> {
     private final Long2ObjectMap<List<Followed<T>>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
     private boolean hadCaughtUp;
 
+    /** As of the last tick. A recording from before that appears only now if a restore has brought it back. */
+    private long knownVersion;
+
     /** What one role keeps of a recording. */
     public interface Follower {
         /**
@@ -96,6 +99,7 @@ public final class RecordedRooms<T extends RecordedRooms.Follower> {
 
     public void onTick() {
         hadCaughtUp = catalog.hasCaughtUp();
+        knownVersion = catalog.version();
     }
 
     /** Who may be forwarding the room in this lane, or empty. */
@@ -132,7 +136,7 @@ public final class RecordedRooms<T extends RecordedRooms.Follower> {
         }
         if (room != null && running != 0 && !isFollowed) {
             byRoom.computeIfAbsent(id, _ -> new ArrayList<>(1))
-                    .add(new Followed<>(room, factory.follow(room, hadCaughtUp)));
+                    .add(new Followed<>(room, factory.follow(room, hadCaughtUp && running >= knownVersion)));
         }
     }
 }

@@ -42,8 +42,8 @@ public record Run(long grant, long first, long last, long fromNs, long toNs, boo
         long first = in.varint();
         long last = first + in.varint();
         boolean isApplication = in.bool();
-        if (first < 0 || last < first || last > Frame.MAX_SEQUENCE) {
-            throw new MalformedException("a run's sequences are out of range");
+        if (grant > Frame.MAX_SEQUENCE || first < 0 || last < first || last > Frame.MAX_SEQUENCE) {
+            throw new MalformedException("a run's numbers are out of range");
         }
         return new Run(
                 grant, first, last, endNs - in.varint() * Timing.MS, endNs - in.varint() * Timing.MS, isApplication);

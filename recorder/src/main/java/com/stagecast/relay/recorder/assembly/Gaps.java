@@ -29,6 +29,9 @@ final class Gaps {
     /** Holes that are closer are listed as one, which bounds the list. */
     private static final long ONE_HOLE_WITHIN_MS = 1000;
 
+    /** Reports of a stop are dated no earlier than this before it. A restore takes longer. */
+    private static final long ONE_STOP_WITHIN_MS = 3000;
+
     /** For a source of which no frame is here. */
     private static final int USUAL_FRAME_US = 20_000;
 
@@ -122,7 +125,10 @@ final class Gaps {
         Spans watched = OldWatches.of(survey.oldWatches);
         Spans unknown = new Spans();
         for (Lane lane : Lane.values()) {
-            for (ReportChain.Break gap : ReportChain.breaksIn(survey.reportsOn(lane), start, endMs)) {
+            List<ReportChain.Step> steps = survey.reportsOn(lane).stream()
+                    .filter(step -> !isOfUndoneStop(step, stopMs))
+                    .toList();
+            for (ReportChain.Break gap : ReportChain.breaksIn(steps, start, endMs)) {
                 long fromMs = Math.clamp(gap.fromMs(), 0, endMs - 1);
                 watched.lacking(fromMs, Math.clamp(gap.toMs(), fromMs + 1, endMs))
                         .forEach((from, to) -> unspoken(from, to).forEach(unknown::add));
@@ -132,6 +138,12 @@ final class Gaps {
         List<RecordingIndex.Span> spans = new ArrayList<>();
         unknown.forEach((fromMs, toMs) -> spans.add(new RecordingIndex.Span(fromMs, toMs)));
         return spans;
+    }
+
+    /** A restore can make a recording run again that had stopped. */
+    private boolean isOfUndoneStop(ReportChain.Step step, long stopMs) {
+        return step.report().to().equals(Point.END)
+                && recording.startedAtMs() + step.toMs() < stopMs - ONE_STOP_WITHIN_MS;
     }
 
     /** A break in the reports hides nothing while a lone holder's numbers run on through it. */

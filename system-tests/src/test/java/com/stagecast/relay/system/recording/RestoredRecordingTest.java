@@ -141,6 +141,27 @@ class RestoredRecordingTest {
         assertThat(taping.await(State.FINISHED).file().missingFrames()).isEqualTo(unseen);
     }
 
+    @Test
+    void soIsOneInARecordingThatHadStoppedAndHadNoFileYet() throws IOException {
+        Taping.Caster ann = taping.open();
+        taping.run(2 * SECOND);
+        byte[] backup = taping.backUp();
+        taping.storage.setDown(true);
+        taping.end(ann);
+        taping.run(6 * SECOND);
+        taping.recorders.forEach(taping.cluster.fleet()::kill);
+        taping.restore(backup);
+
+        Taping.Caster bob = taping.giveFloor(ROOM, "bob");
+        taping.run(3 * SECOND);
+        taping.end(bob);
+        taping.run(6 * SECOND);
+        taping.storage.setDown(false);
+        taping.recorders.forEach(taping.cluster.fleet()::start);
+
+        assertThat(taping.await(State.FINISHED).file().unwatchedMs()).isGreaterThan(3000);
+    }
+
     /** One recorder sleeps through the end, so its part of the old copy reaches the store after the restore. */
     private RecordingInfo finishAndRestore(Backup taken) throws IOException {
         byte[] backup = taping.backUp();
