@@ -91,8 +91,9 @@ final class FileJudge {
                 public void onFrame(Frame frame) {
                     long capturedNs = capturedNs(frame);
                     if (frame.payload().length > LONGEST_FILLING_BYTES) {
-                        // A live mixer makes up three frames after the last that was said, and the codec rings into a fourth.
-long saidMs = saidAtMs(frame.payload(), capturedNs / Timing.MS - FRAME_MS);
+                        // A live mixer makes up three frames after the last that was said, and the codec rings into a
+                        // fourth.
+                        long saidMs = saidAtMs(frame.payload(), capturedNs / Timing.MS - FRAME_MS);
                         reading.of(frame)
                                 .voices()
                                 .forEach(voice -> heard.get(voice).add(saidMs));

@@ -44,7 +44,7 @@ public final class RecordedRooms<T extends RecordedRooms.Follower> {
 
     /** Makes a follower. */
     public interface Factory<T> {
-        /** @param seesStart whether this process was running before the recording was, so that no earlier one had a part in it */
+        /** With {@code seesStart}, this process was running before the recording was, so no earlier one had a part in it. */
         T follow(Room room, boolean seesStart);
     }
 

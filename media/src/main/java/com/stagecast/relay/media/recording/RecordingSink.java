@@ -13,6 +13,6 @@ public interface RecordingSink {
     /** Whose a grant's frames are. */
     default void onHolder(long room, long grant, String speaker) {}
 
-    /** @param sender the neighbour that made it or passed it on */
+    /** The sender is the neighbour that made it or passed it on. */
     default void onReport(long room, AirReport report, Link sender) {}
 }
