@@ -8,6 +8,7 @@ import com.stagecast.relay.drill.rig.Rig;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,12 +17,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StaleSendTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
+    @Slow
     void aDeadBridgeGetsAudioUntilItsLeaseEnds(int brokerThreads) {
         assertThat(staleSendNs("bridge", brokerThreads)).isBetween(2 * SECOND, 5 * SECOND);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
+    @Slow
     void whatADeadBrokerIsSentIsNoAudio(int brokerThreads) {
         assertThat(staleSendNs("broker", brokerThreads)).isZero();
     }

@@ -20,6 +20,7 @@ import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.sim.World;
+import com.stagecast.relay.testing.Slow;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -48,6 +49,7 @@ class FoundByFuzzingTest {
 
     @ParameterizedTest
     @ValueSource(ints = {20, 60, 100})
+    @Slow
     void bridgesGetTheirLinksBackFromACopyThatTookThemAndDied(int floodMs) {
         listenFromAfar();
         floodFromBridges(floodMs * MS);

@@ -93,6 +93,7 @@ class RandomSchedulesTest {
 
     /** Two mixers that began together have counted the same time, and the one that takes over has an older voice. */
     @Test
+    @Slow
     void aMixerThatTakesOverIsNotTakenForTheSameOneNumberedAnew() {
         assertHeld(RandomSources.run(920_642));
     }

@@ -8,6 +8,7 @@ import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.RealTime;
+import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,7 @@ class PlanTest {
 
     @ParameterizedTest
     @CsvSource({"final,final,112", "push,final,112", "final-one-cell,one-cell,19", "hosts-rehearsal,rehearsal,2"})
+    @Slow
     void theShippedHostsKeepListenersApartFromNodes(String scenario, String hosts, int crowds) throws IOException {
         Plan plan = shipped(scenario, hosts);
 

@@ -62,6 +62,7 @@ class PlayerTest {
     }
 
     @Test
+    @Slow
     void theAuditsSampleCountsThoseWhoArriveInEventsAndFollowsAStatedRate() {
         String push = SMALL.replace("seats_per_server = 30", "seats_per_server = 200")
                 + "[[events]]\nat_s = 0.5\nover_s = 1\ndo = 'arrive'\nroom = 'match'\nlisteners = 360\n";

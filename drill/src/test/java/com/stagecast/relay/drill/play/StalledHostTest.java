@@ -13,6 +13,7 @@ import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.testing.Slow;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,7 @@ class StalledHostTest {
     }
 
     @Test
+    @Slow
     void norIsMoreOfASpeakersLagExcused() {
         assertThat(play(400, SPEAKERS, 590, 5).problems()).isEmpty();
         assertThat(play(400, SPEAKERS, 610, 5).problems())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.stagecast.relay.server.config.BadFileException;
+import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +76,7 @@ class ScenarioTest {
     }
 
     @Test
+    @Slow
     void aMangledScenarioIsReadOrRefusedByName() throws IOException {
         List<String> values =
                 List.of("-1", "0", "1e300", "inf", "'x'", "true", "[]", "[[]]", "{}", "[1, 'x']", "1979-05-27");
