@@ -196,6 +196,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Simulated listeners on a core that is stolen](decisions/listeners-on-a-stolen-core.md)
 - [A rig that no single thread can hold up](decisions/a-steadier-rig.md)
 - [A listeners' host that is starved has stalled](decisions/a-starved-host-has-stalled.md)
+- [One guided upgrade](decisions/one-guided-upgrade.md)
 - [A large simulation runs on islands](decisions/simulation-on-islands.md)
 - [A review of the tests that were eased for 0.4.0](decisions/review-of-eased-tests.md)
 - [A review of the tests that were changed for 0.6.0](decisions/review-of-changed-tests-for-0.6.0.md)
