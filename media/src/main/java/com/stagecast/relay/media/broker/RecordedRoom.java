@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class RecordedRoom implements RecordedRooms.Follower {
     /** The lone holders that have lately been aired, by grant. */
     private final Map<Long, Aired> aired = new LinkedHashMap<>(2);
 
+    private final Consumer<FrameBuffer> toRecorders = this::sendFrame;
     private final long startedNs;
     private Room room;
     private String holder;
@@ -145,7 +147,7 @@ final class RecordedRoom implements RecordedRooms.Follower {
 
     /** Takes a frame with the flag that it had. A {@link Flow} tells only of its newest. */
     void onAired(String speaker, FrameBuffer frame) {
-        sources.onAired(speaker, frame);
+        sources.onAired(speaker, frame, frame.recording() == id ? toRecorders : _ -> {});
         if (frame.recording() == id && !logs.isEmpty()) {
             logs.getLast().add(frame);
             if (!Track.is(frame.grant())) {
@@ -173,7 +175,7 @@ final class RecordedRoom implements RecordedRooms.Follower {
     /** Once the flows have been collected. */
     void onRollCall() {
         if (opening != null && env.nowNs() - startedNs >= OPENING_NS) {
-            opening.forEach(this::sendFrame);
+            opening.forEach(toRecorders);
             opening = null;
         }
         aired.values().removeIf(each -> ++each.namings > NAMINGS);
@@ -199,7 +201,7 @@ final class RecordedRoom implements RecordedRooms.Follower {
 
     private void reportOn(LaneWatch.Gap gap) {
 
-        List<Run> runs = gap.isVacant() ? List.of() : sources.unairedIn(gap, this::sendFrame);
+        List<Run> runs = gap.isVacant() ? List.of() : sources.unairedIn(gap, toRecorders);
         AirReport report = gap.report(self.name(), 1, catalog.version(), env.nowNs(), runs);
         if (report != null) {
             outlet.sendDown(room.id(), report);

@@ -137,12 +137,16 @@ final class SourceWatch {
         }
     }
 
-    /** Takes the frame as it was aired. */
-    void onAired(String speaker, FrameBuffer frame) {
+    /**
+     * Takes the frame as it was aired. A turn can go on after a moment without the floor, as when one hand-off overtakes another. What was
+     * refused then goes to the sink, or the file would have a hole.
+     */
+    void onAired(String speaker, FrameBuffer frame, Consumer<FrameBuffer> sink) {
         for (Turn turn : turns) {
             if (turn.speaker.equals(speaker)) {
                 turn.heardNs = turn.source == 0 ? turn.heardNs : Math.max(turn.heardNs, frame.captureNs());
                 if (turn.grantOfFrames() == frame.grant()) {
+                    turn.refused.forEach(sink);
                     turn.refused.clear();
                     turn.unaired = null;
                     turn.refusedNs = NEVER;

@@ -204,6 +204,33 @@ class RecordedStageTest {
         assertThat(info.file().whole()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 30})
+    void grantsAndStagesThatOvertakeEachOtherLeaveTheFileWhole(long uplinkMs) throws Exception {
+        Booth booth = new Booth(1);
+        SimStorage storage = record(booth);
+        for (String name : List.of("ann", "bo", "cy")) {
+            booth.new Caster(name, 400).setUplinkNs(() -> uplinkMs * Timing.MS);
+        }
+        int calls = 0;
+        for (long afterMs : List.of(1L, 50L, 200L, 380L, 420L)) {
+            for (long cueMs : List.of(0L, 300L)) {
+                booth.stage("ann", "bo");
+                booth.run(400);
+                booth.cluster.call(
+                        "grant-" + calls++, new Write.GrantFloor(Booth.ROOM, "bo", Write.ANY_GRANT, cueMs), _ -> {});
+                booth.run(afterMs);
+                booth.stage("bo", "cy");
+                booth.run(400);
+            }
+        }
+
+        RecordingInfo info = finishRecording(booth);
+
+        assertThat(RecordingIndex.parse(storage.objects().get(info.file().index())))
+                .matches(index -> index.file().whole());
+    }
+
     @Test
     void changesOfCastDoNotMakeTheFileLongerThanTheShow() throws Exception {
         Booth booth = new Booth(1);
