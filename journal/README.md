@@ -138,6 +138,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A directory's seats lie in flat tables](decisions/flat-directory.md)
 - [What a join commits: ruled first, bare, or split](decisions/what-a-join-commits.md)
 - [The last of a rejoin](decisions/the-last-of-a-rejoin.md)
+- [A rejoin on full hosts](decisions/a-rejoin-on-full-hosts.md)
 - [Cheaper signatures](decisions/cheaper-signatures.md)
 - [What a talking room costs a broker](decisions/cheaper-brokers.md)
 - [A voice server that is short of CPU](decisions/short-of-cpu.md)
