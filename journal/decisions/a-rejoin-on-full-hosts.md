@@ -75,6 +75,7 @@ None of these builds held the standbys or waited for a new leader. Those changes
 - **The clients' key exchanges.** They waited 10 to 20 ms on average, and for seconds only on hosts that had lost most of their cores.
 - **A cheaper join.** In a profile of a voice server, the curves were a tenth of all its time in a series of rejoins, and no other part of a join was over 3%. Sending and waking were three tenths.
 - **A ticket that another cell takes,** in place of a key exchange. After [a lost cell](../measurements/failed/lost-cells.json.gz) a join spent 95 to 155 ms at its server, and 500 to 900 noticing the loss. It would also give up the cells' isolation.
+- **Sending joins on from any thread that stays late** let two servers, each 50 ms late and so not yet busy, take each other for idle. `LateServerTest` found it. Only a server that says it is busy now sends them on.
 - **Telling a client sooner that it is queued,** to save its repeat, gained nothing in the model.
 
 ## The exact rules

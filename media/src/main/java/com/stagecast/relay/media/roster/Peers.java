@@ -223,9 +223,12 @@ public final class Peers {
         return placement(true).hasSeatBesides(self.name());
     }
 
-    /** Whether over a quarter of the cell's servers are others that have free seats, time and no queue. */
+    /**
+     * Whether this server is busy, and over a quarter of the cell's are not, and have free seats and no queue. So no two servers
+     * take each other for the better one.
+     */
     public boolean hasIdlePeers() {
-        return hasIdlePeers;
+        return busy && hasIdlePeers;
     }
 
     /** Whether the doors have stopped offering this server for lack of a feed, while others play this room and have seats. */
