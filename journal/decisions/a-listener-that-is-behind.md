@@ -60,11 +60,28 @@ Repairs that seem to fill a link now make it slow, and no longer thinned. In `sl
 | As it was: below half the weight | 252, 4.1%, 1,224 | 333, 2.9%, 908 | 200, 7.7%, 753 | 257, 1.4%, 393 |
 | No moves | 209, 4.9%, 20 | 241, 3.6%, 43 | 301, 10.7%, 209 | 239, 2.3%, 12 |
 | **And only if over 100 ms late** | 220, 4.2%, 867 | 228, 3.2%, 220 | 262, 7.6%, 571 | 207, 1.0%, 129 |
+| Only at no weight, however late | 308, 4.5%, 1,168 | 326, 3.8%, 954 | 236, 7.9%, 677 | 186, 1.4%, 334 |
 | As it was, and nearly full only if the standbys lack time | 483, 3.8%, 1,361 | 242, 3.1%, 841 | 191, 8.1%, 778 | 179, 1.0%, 397 |
 | As it was, and listeners of nearly full servers ask their standby | 269, 3.9%, 1,268 | 213, 3.3%, 707 | not run | not run |
 
 Moves save a sixth to two fifths of the standbys' frames, and shorten gaps only on the worst seed. Elsewhere they fill the servers that are merely middling. So they are cut back to servers whose stalls the roll call cannot wait out, which keeps the saving with 45% fewer moves.
 Seeds 301 and 302 move nobody, and meet every limit either way. **Three of these six seeds still miss one.**
+
+## On real machines
+
+One run of each, on machines that differed, so neither shows a change's own gain.
+
+**A cell with five rejoins,** with the two rules alone, and a fifth of the time stolen. Two listeners' hosts lost 4.5 cores or more on average, and fell only 177 and 345 ms behind. Devices asked for larger bundles 47,000 times.
+3.3 million frames were still thinned, evenly over all voice hosts. We put them down to a third host, whose datagrams were held up for 3.3 s before they reached its clients.
+
+**`final-one-cell.toml`,** with everything, 10,500 listeners on each host, and only a tenth of the voice hosts' time stolen. No listeners' host fell 90 ms behind, so the two rules were hardly tried.
+
+| Delivered | Thinned | Moved | Sent by standbys | Settled gap | Latency at p99 | Voice servers |
+|---|---|---|---|---|---|---|
+| 99.998% | 0 | 1,256 | 0.8% | 231 ms | 110 ms | 31.0 cores, or 186 for six cells |
+
+It missed one limit: a listener lost 7 of 567 frames after the rejoin. That listener, and nearly every long gap, was on one host that had lost five cores. One of its two servers seems to have kept about 2,000 listeners, which the old rule would probably have moved.
+So we tried moving at no weight, which needs no threshold. In the table above it does worse on two seeds, and it was left out.
 
 ## What failed, and wrong guesses
 
@@ -79,4 +96,5 @@ Seeds 301 and 302 move nobody, and meet every limit either way. **Three of these
 
 - Apps of 0.5.0, the C library and the browser client do not know their own wait, and behave as before.
 - A host that lacks CPU even at six frames a datagram still loses frames. One that only just copes falls behind again every 10 s.
+- No work went into CPU. Two thirds of it is still the kernel's sending, and 170 cores and 100 ms are both missed.
 - A queue before the device, as in a starved machine's tunnel, is a slow link to everybody, and is thinned as one.
