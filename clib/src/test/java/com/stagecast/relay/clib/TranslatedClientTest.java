@@ -348,10 +348,10 @@ class TranslatedClientTest {
         long nowNs = show.caster.process.nowNs();
 
         for (int i = 0; i < kept; i++) {
-            show.caster.call(Call.WRITE_AT, new byte[1920], stalledNs + i * 20 * Timing.MS);
+            show.caster.call(Call.WRITE_AT, new byte[1920], stalledNs + i * 20L * Timing.MS);
         }
         for (int i = 9; i >= 0; i--) {
-            show.caster.call(Call.WRITE_AT, new byte[1920], nowNs - i * 20 * Timing.MS);
+            show.caster.call(Call.WRITE_AT, new byte[1920], nowNs - i * 20L * Timing.MS);
         }
         show.cluster.world().runFor(Timing.SECOND);
 
