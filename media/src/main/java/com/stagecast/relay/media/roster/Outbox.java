@@ -107,7 +107,7 @@ final class Outbox {
         /** The seats whose joins wait for a verdict. */
         List<Seat> joining();
 
-        /** @param isEarly whether the leader may have lacked some servers' seats */
+        /** It is early if the leader may have lacked some servers' seats. */
         void onVerdict(Seat.Report report, Verdict verdict, boolean isEarly);
 
         void onReplaced(Seat.At winner);
