@@ -18,6 +18,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Splitting the voice server](decisions/voice-server-packages.md)
 - [A frame's age, with the servers' wall clocks](decisions/age-with-wall-clocks.md)
 - [A room's lanes are in two regions](decisions/lanes-in-two-regions.md)
+- [A room's brokers follow its people](decisions/rooms-follow-people.md)
 - [One checkpoint numbers a speaker's sources](decisions/source-numbering.md)
 - [RTP twins are declared, and replayed audio is dropped where the lanes meet](decisions/rtp-twins.md)
 - [The operator sets the catalog's budget](decisions/catalog-budget.md)

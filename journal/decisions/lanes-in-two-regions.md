@@ -33,6 +33,7 @@ With the brokers of a room's region killed, `LanesApartTest` finds no gap of 100
 ## What is left
 
 The registry [now weighs distance](../bugs/floor/placement-ignores-distance.md) when a room is made.
+Rooms now [move singly](rooms-follow-people.md), and no slot is deposed for that.
 Nothing balances rooms between regions afterwards: after a region returns, each lane may end up in one region, with the other brokers idle.
 
 ## The exact rules in 0.4.0

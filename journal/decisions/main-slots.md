@@ -19,6 +19,8 @@ frames would need an epoch for each room, and the models would need extending. `
 
 A room moves only to a spare in its broker's region. The catalog does not keep the region that a room was created with, and this rule keeps both that and the separation of the lanes.
 
+Single rooms have since got [a move of their own](rooms-follow-people.md), which replaced `Regrouping`.
+
 ## Details that mattered
 
 - A planned move waits while any holder reaches only the moving broker. With thousands of rooms that is nearly always so, and any speaker could arrange it. For this move only main rooms' holders count.

@@ -19,7 +19,7 @@ Only the last was built. The costs of the others are estimates.
 A mixer was already an ordinary client of its two brokers, so nothing changed on the wire. The node writes the whole list of jobs, with tokens and the keys to trust, four times a second. The child answers with its counters after a turn of each of its threads, so the answer is also its heartbeat. It holds no key.
 Time is counted in the supervisor's own looks, so a pause of the whole machine blames nobody. The same supervisor runs in the simulation, where `drill fuzz --sources` crashes and stalls its workers: 100 new seeds passed, with a worst gap of 398 ms.
 
-A child takes about a second to start, so a node keeps a spare. A node on loopback starts none before its first stage, as it does not warm up either.
+A child takes about a second to start, so a node keeps a spare. A node on loopback at first started none before its first stage, which then began 1 to 2 s late, with a needless `mix_failed`. Every node now does, unless its warm-up is switched off, and a first process that is still starting is not reported. On a very busy machine the first mixer then reached its broker in 0.56 s, in one run.
 
 At first a broker refused to start without libopus. That ended a rehearsal on fresh machines, whose one caster needed no mix. Now only the child fails, and says which package is missing.
 

@@ -41,3 +41,37 @@ The second profile's listeners were starved, so it is only a guide. Together the
 
 Well-filled relays, bundles and one thread would come to about 12 + 47, which is still over 48.
 The next step is to keep a small room on one shard. A session's number can already name its socket, but the client draws it before the server knows the room, so that takes a change of the handshake.
+
+## Well filled, on a quiet machine
+
+The same benchmark with 1,500 rooms and four shards, on 32 cores, old and new alternately. The last row has 1,000 rooms and ran twice, by itself.
+
+| | Hub, cores | Voice servers, µs a frame | Brokers | Bridges | In all |
+|---|---|---|---|---|---|
+| Before | 0.60, 0.56, 0.55 | 47, 45, 43 | 15, 15, 15 | 8, 8, 7 | 69, 67, 65 |
+| After | 0.50, 0.48, 0.46 | 45, 42, 40 | 15, 14, 14 | 8, 8, 7 | 68, 64, 62 |
+| After, with `--threads 1` | | 26, 29 | 18, 20 | 9, 10 | 53, 58 |
+
+So much of the 93 to 114 above was the busy machine, and relays that were nearly idle. **48 is still missed.** The hub fills at about 3,100 rooms, where it filled at 2,700.
+
+Three changes made that gain, and were measured only together. The figures are shares of the hub in one profile of 400 rooms, before:
+
+| Change | That work's share |
+|---|---|
+| A room whose frames flow, and that plays to nobody on the hub, is tended twice a second and not after each frame | 11% |
+| The hub keeps the copy that it makes for the shards, and no second one | 4% |
+| It mails a frame without reading the shard's mirror, which that shard writes | 2% |
+
+What stands in the way now:
+
+- **Shards cost 15 µs more than one thread.** Half of their time is in the kernel: 30% sends and 19% sleeps and wakes. Most of the rest is fetching a room's mirror from memory, on up to three shards.
+- **Brokers with eight threads take 7 to 10 µs,** where [one full thread takes 4](../measurements/talking-rooms.md), and their smaller datagrams cost a bridge 4 for 2.5. With those figures and voice servers of one thread the sum would be about 40. That was not run.
+- **The hub's 6.4 µs are spread over some 25 objects** of a room, none above a tenth, so no local change halves it. To merge on the shards would remove the limit, but the hub's seats, surveys and browsers all read the merged stream. It was not built: a cell takes more rooms by having more servers, which may share a machine.
+
+## The question for real machines
+
+Does one cluster carry 10,000 stages through the loss of a broker and a voice server, on at most ten cores of brokers in each lane? By the figures for 2,000, its nodes and clients need about 45 cores, so one machine cannot say.
+`scenarios/ten-thousand-stages.toml` with `hosts/stages.toml` asks that. Its voices leave 420 ms between turns, so that one order can be judged, and so send 93% of a steady stream where `bench talk` sends 112%.
+
+It passed, once, on 28 machines: no violation, 99.92% delivered, p99 237 ms, and a worst gap of 493 ms, of which the broker's crash cost 331 and the voice server's 304. Brokers used 12.0 cores, so **0.6 for 1,000 stages in each lane**, as a mean over a run whose listeners arrive in its first third. Voice servers used 15.7 and bridges 3.3.
+The margins are thin: the worst listener got 97.7%, and standbys sent a tenth of the frames.

@@ -23,6 +23,6 @@ Regions 1 and 3, or 2 and 4, would leave at most 101 ms, but each of those pairs
 So the cause is which lanes a region runs, and a region that runs both can be paired with any other. Some distances leave no good pair at all, and only a lane that follows each speaker would help there.
 
 **Since then.** The rig dealt brokers round the regions one by one, which gave each of four regions one lane, also in the night. It now runs both lanes in each, as the manual asks. The scenario then has eight working brokers instead of four, and passes with 99.6% for the worst listener and 237 ms; just before, it had 80% and 261 ms.
-That is a change of layout and not of the registry, which has only learnt to weigh just the cells that a room lists. A room still does not follow its people. Moving one takes two slots off their lane for 2 s, and a night would do that all the time.
+That is a change of layout and not of the registry, which has only learnt to weigh just the cells that a room lists. Later, rooms learnt to [follow their people](../../decisions/rooms-follow-people.md).
 
-**Tests.** `LanesApartTest.givesARoomTheBrokersWhoseWorstPathIsShortest`. `aFarPhoneHearsASpeakerOfItsOwnRegionThoughNeitherBrokerIsThere` is expected to fail.
+**Tests.** `LanesApartTest.givesARoomTheBrokersWhoseWorstPathIsShortest`. `aFarPhoneHearsASpeakerOfItsOwnRegionThoughNeitherBrokerWasThere`.
