@@ -38,8 +38,13 @@ final class Delivery {
     /** The figures of each kind of client, for the report's details. */
     static Map<String, Double> byClient(Evidence evidence) {
         Map<String, Double> figures = new LinkedHashMap<>();
-        evidence.tally.clients.forEach((client, heard) -> {
-            String kind = Spelling.of(client) + "_";
+        Map<String, ClientTally> kinds = new LinkedHashMap<>();
+        evidence.tally.clients.forEach((client, heard) -> kinds.put(Spelling.of(client) + "_", heard));
+        if (evidence.tally.mainRooms.listeners > 0) {
+            kinds.put("main_rooms_", evidence.tally.mainRooms);
+            figures.put("main_rooms_" + Key.HANDOFF_GAP_MS.word(), evidence.tally.mainRooms.longestHandoffGapNs / 1e6);
+        }
+        kinds.forEach((kind, heard) -> {
             figures.put(kind + "listeners", (double) heard.listeners);
             figures.put(kind + Key.GAP_MS.word(), heard.longestGapNs / 1e6);
             if (heard.latency.getTotalCount() > 0) {

@@ -74,6 +74,18 @@ final class Fencing {
         }
     }
 
+    /** Of all hand-offs, in faults too, but for those that the end of the run or of their room cut short. */
+    double shareDoneInTime() {
+        long done = 0;
+        long late = 0;
+        for (Tally.Handoff each : evidence.tally.handoffs) {
+            boolean isLate = each.onAirNs() - each.requestedNs() >= STUCK_NS;
+            late += isLate ? 1 : 0;
+            done += !isLate && each.grant() != 0 ? 1 : 0;
+        }
+        return (double) done / Math.max(1, done + late);
+    }
+
     private void time(Tally.Handoff handoff) {
         String what =
                 "the hand-off in " + evidence.programme.room(handoff.room()).name();

@@ -120,6 +120,7 @@ public final class Judge {
         details.putAll(Delivery.byClient(evidence));
         details.put("handoffs", (double) fencing.handoffs.size());
         if (!fencing.handoffs.isEmpty()) {
+            details.put("handoffs_done_in_5_s", fencing.shareDoneInTime());
             details.put(
                     "handoff_worst_ms_with_faults", fencing.handoffs.getLast().tookNs() / 1e6);
         }

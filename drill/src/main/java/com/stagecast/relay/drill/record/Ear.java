@@ -1,5 +1,6 @@
 package com.stagecast.relay.drill.record;
 
+import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.drill.programme.Programme;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Script;
@@ -41,6 +42,7 @@ public final class Ear {
     private Who who;
     private CellTally cell;
     private @Nullable ClientTally kind;
+    private final @Nullable ClientTally ofMainRooms;
     private @Nullable Dips dips;
     private boolean isStockPlayer;
     private boolean wasRefused;
@@ -79,6 +81,7 @@ public final class Ear {
         this.host = host;
         this.room = room;
         this.script = room.script();
+        ofMainRooms = room.group().tier() == Tier.MAIN ? tally.mainRooms : null;
         this.check = new FrameCheck(tally, room);
         this.concealment = new Concealment(programme, tally);
         this.cleanLink = cleanLink;
@@ -220,6 +223,9 @@ public final class Ear {
             endFirstWait(nowNs, true);
             if (kind != null) {
                 kind.listeners++;
+            }
+            if (ofMainRooms != null) {
+                ofMainRooms.listeners++;
             }
         } else if (owed > lastOwed) {
             closeGap(slot, owed - lastOwed, isOwed, bothNs, period, nowNs);
@@ -379,6 +385,9 @@ public final class Ear {
             long excusedNs = speakersStallNs + ownLinkNs(lastPlayedNs, nowNs, pausesNs);
             long gapNs = Math.max(0, nowNs - lastPlayedNs - pausesNs - excusedNs);
             long heardNs = script.captureNs(lastSlot);
+            if (ofMainRooms != null) {
+                ofMainRooms.longestHandoffGapNs = Math.max(ofMainRooms.longestHandoffGapNs, gapNs);
+            }
             lastCell.period(period)
                     .addHandoff(
                             new Period.Gap(gapNs, 0, heardNs, lastPlayedNs, nowNs, lastWho, situation(nowNs), true));
@@ -412,6 +421,9 @@ public final class Ear {
         }
         if (kind != null) {
             kind.longestGapNs = Math.max(kind.longestGapNs, gapNs);
+        }
+        if (ofMainRooms != null && !changedCell) {
+            ofMainRooms.longestGapNs = Math.max(ofMainRooms.longestGapNs, gapNs);
         }
         if (ending.isLongest(gapNs, situation, cleanLink)) {
             ending.add(new Period.Gap(
@@ -448,6 +460,9 @@ public final class Ear {
             if (kind != null) {
                 kind.missed += frames - inFaults;
             }
+            if (ofMainRooms != null) {
+                ofMainRooms.missed += frames - inFaults;
+            }
         }
     }
 
@@ -469,6 +484,9 @@ public final class Ear {
             }
             if (calm && kind != null) {
                 kind.latency.recordValue(latencyNs);
+            }
+            if (calm && ofMainRooms != null) {
+                ofMainRooms.latency.recordValue(latencyNs);
             }
         }
     }

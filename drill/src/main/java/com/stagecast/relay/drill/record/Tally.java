@@ -25,6 +25,9 @@ public final class Tally {
     /** Only in a drill with browsers. */
     public final Map<Client, ClientTally> clients = new EnumMap<>(Client.class);
 
+    /** Its gap leaves out listeners who have changed cells. */
+    public final ClientTally mainRooms = new ClientTally();
+
     public final SortedMap<Integer, Reigns> reignsByRoom = new TreeMap<>();
 
     /** The worst values in each fault, by its place in the scenario. */
@@ -164,6 +167,7 @@ public final class Tally {
         other.worst.forEach((key, finding) -> measure(key, finding.value(), finding.atNs(), finding.what()));
         other.cells.forEach((name, cell) -> cell(name).add(cell));
         other.clients.forEach((client, tally) -> client(client).add(tally));
+        mainRooms.add(other.mainRooms);
         other.reignsByRoom.forEach((room, reigns) -> reigns(room).add(reigns));
         other.byFault.forEach((fault, tally) -> ofFault(fault).add(tally));
         other.waits.all().forEach(waits::add);

@@ -12,6 +12,8 @@ import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.drill.rig.Pools;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
@@ -114,6 +116,46 @@ class LanesApartTest {
         assertThat(stage.heardBy("phone").size() - before)
                 .as("frames that the phone played")
                 .isGreaterThanOrEqualTo(99);
+    }
+
+    /** The hand-off has the broker deposed before any bridge has said that it is gone. */
+    @Test
+    @Slow
+    void aDeadBrokersSlotStaysInItsRegionThoughTheSpareThereHasAMainRoom() {
+        Stage stage = new Stage(
+                new Scale(
+                        4,
+                        2,
+                        100,
+                        List.of("eu", "us", "asia", "brazil"),
+                        0,
+                        0,
+                        0,
+                        Servers.DEFAULT,
+                        new Pools(0, 0, true)),
+                1,
+                RoomInfo.Handoff.BARRIER);
+        int slot = stage.catalog().room(Stage.ROOM).slotA();
+        Node holder = stage.catalog().broker(stage.catalog().room(Stage.ROOM), Lane.A);
+        String spare = stage.catalog().nodes(Role.BROKER).stream()
+                .filter(node ->
+                        node.spare() && node.lane() == Lane.A && node.region().equals(holder.region()))
+                .findFirst()
+                .orElseThrow()
+                .name();
+        SimNode leader = stage.cluster.node(stage.leader());
+        Command main = new Command.AddMainSlot(stage.catalog().slots().size() + 1, spare);
+        leader.process().post(() -> leader.log().submit(Command.toLogEntry(List.of(main)), _ -> {}));
+        stage.world.runFor(100 * MS);
+        stage.cluster.ok(new Write.CreateRoom("show", List.of(), RoomInfo.Handoff.BARRIER, holder.region(), Tier.MAIN));
+        assertThat(stage.catalog().broker(stage.catalog().room("show"), Lane.A).name())
+                .isEqualTo(spare);
+
+        stage.kill(holder.name());
+        stage.grant("bob");
+        stage.world.runFor(SECOND);
+
+        assertThat(stage.catalog().slot(slot).isHeldBy(spare)).isTrue();
     }
 
     @Test

@@ -24,6 +24,9 @@ final class Successors {
     /** How long an idle broker must have answered before it relieves one that holds several slots. */
     private static final long REBALANCE_NS = 30 * Timing.SECOND;
 
+    /** From a broker's last answer. Its barrier lasts longer, so the lane is back no later for this wait. */
+    private static final long BRIDGES_TELL_NS = 1400 * Timing.MS;
+
     private final Catalog catalog;
     private final Placement placement;
     private final BrokerWatch brokers;
@@ -46,11 +49,23 @@ final class Successors {
 
     /**
      * One that reaches a cell. Prefers, in this order: not draining, on no machine of the other lane, in no region of its
-     * rooms' other lanes, steady, not the one just deposed, idle but for main rooms, wholly idle, and where the last holder was.
+     * rooms' other lanes, steady, not the one just deposed, idle but for main rooms, where the last holder was, and wholly idle.
      */
     Optional<Node> of(Slot slot, long steadyNs) {
         Holder last = lastHolders.get(slot.id());
-        boolean mayJoinMainRooms = slot.isMain() || last == null || isGone(last);
+        return of(slot, steadyNs, slot.isMain() || last == null || isGone(last));
+    }
+
+    /** Whether the best successor carries main rooms, and so may take over only once the bridges have had the time to say that the holder is gone. */
+    boolean awaitsBridges(Slot slot) {
+        return !slot.deposed().isEmpty()
+                && !brokers.isAnswering(slot.deposed())
+                && brokers.unansweredNs(slot.deposed()) < BRIDGES_TELL_NS
+                && !of(slot, 0).equals(of(slot, 0, true));
+    }
+
+    private Optional<Node> of(Slot slot, long steadyNs, boolean mayJoinMainRooms) {
+        Holder last = lastHolders.get(slot.id());
         return catalog.nodes(Role.BROKER).stream()
                 .filter(node -> node.lane() == slot.lane() && !node.name().equals(slot.broker()))
                 .filter(node -> brokers.steadyNs(node.name()) >= steadyNs && !coverage.isCutOff(node))
@@ -63,9 +78,9 @@ final class Successors {
                         .thenComparing(node -> brokers.steadyNs(node.name()) < STEADY_NS)
                         .thenComparing(node -> node.name().equals(slot.deposed()))
                         .thenComparingLong(this::standardSlotsOf)
-                        .thenComparingLong(this::slotsOf)
                         .thenComparing(node -> last == null
-                                || !node.region().equals(last.node().region())));
+                                || !node.region().equals(last.node().region()))
+                        .thenComparingLong(this::slotsOf));
     }
 
     /**
@@ -77,7 +92,7 @@ final class Successors {
         record Move(Slot slot, long successorsSlots) {}
         return catalog.slots().stream()
                 .flatMap(slot -> better(slot, spansRegions).map(next -> new Move(slot, slotsOf(next))).stream())
-                .sorted(Comparator.comparingLong(Move::successorsSlots))
+                .sorted(Comparator.comparingLong(Move::successorsSlots).thenComparing(move -> !move.slot.isMain()))
                 .map(Move::slot)
                 .toList();
     }
@@ -89,7 +104,8 @@ final class Successors {
                 .filter(node -> standardSlotsOf(node) == 0 && node.drainByMs() == 0 && !sharesMachine(node))
                 .filter(node ->
                         brokers.steadyNs(node.name()) >= STEADY_NS && coverage.standsIn(node, holder, STEADY_NS))
-                .max(Comparator.comparingLong(this::slotsOf));
+                .max(Comparator.comparing(
+                        node -> catalog.slots().stream().anyMatch(slot -> slot.isHeldBy(node.name()))));
     }
 
     /** Whether the brokers that could take a slot are in more than one region. */
@@ -110,7 +126,7 @@ final class Successors {
             return staying(slot, STEADY_NS);
         } else if (spansRegions && roomsInOneRegion(slot, holder) > 0) {
             return staying(slot, STEADY_NS).filter(next -> roomsInOneRegion(slot, next) == 0);
-        } else if (slotsOf(holder) > 1) {
+        } else if (isLoad(slot) && slotsOf(holder) > 1) {
             return staying(slot, REBALANCE_NS)
                     .filter(next -> slotsOf(next) == 0 && !sharesMachine(next))
                     .filter(next -> roomsInOneRegion(slot, next) <= roomsInOneRegion(slot, holder));
@@ -147,15 +163,20 @@ final class Successors {
                         .anyMatch(slot -> slot.broker().equals(broker.name()) && placement.rooms(slot) > 0);
     }
 
+    private boolean isLoad(Slot slot) {
+        return !slot.isMain() || placement.rooms(slot) > 0;
+    }
+
     private long standardSlotsOf(Node broker) {
         return catalog.slots().stream()
                 .filter(slot -> !slot.isMain() && slot.broker().equals(broker.name()))
                 .count();
     }
 
+    /** A main slot with no rooms is no load. */
     private long slotsOf(Node broker) {
         return catalog.slots().stream()
-                .filter(slot -> slot.broker().equals(broker.name()))
+                .filter(slot -> slot.broker().equals(broker.name()) && isLoad(slot))
                 .count();
     }
 }

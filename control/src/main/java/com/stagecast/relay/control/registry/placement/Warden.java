@@ -132,7 +132,10 @@ public final class Warden {
                 } else if (leading && reachesNoCell(slot)) {
                     deposeUnlessNeeded(slot, Reason.REACHES_NO_CELL);
                 }
-            } else if (leading && slot.broker().isEmpty() && filling.add(slot.lane())) {
+            } else if (leading
+                    && slot.broker().isEmpty()
+                    && !successors.awaitsBridges(slot)
+                    && filling.add(slot.lane())) {
                 fill(slot);
             }
         }
