@@ -34,6 +34,9 @@ final class SourceWatch {
     /** Longer than it takes to replace a broker and report on it. */
     private static final long TURNS_KEPT_NS = 8 * Timing.SECOND;
 
+    /** A ping can overtake its frames, and if the turn ends just then, nobody airs them. So newer ones do not count as lost yet. */
+    private static final long FRAMES_FOLLOW_NS = 100 * Timing.MS;
+
     /** A lease's length of the shortest frames. */
     private static final int MOST_REFUSED = 400;
 
@@ -79,7 +82,7 @@ final class SourceWatch {
         long leftNs = LONG_AGO;
         Sent logged = Sent.NOTHING;
 
-        /** The last number that its live source has said it has used. */
+        /** The numbers that its live source had used when it was first heard here, which may be from before the start. */
         long knownUpTo = NEVER;
 
         Turn(String speaker, long grant, @Nullable TrackLabel label, long nowNs) {
@@ -253,25 +256,29 @@ final class SourceWatch {
     private void count(Turn turn, Connection from, Sent sent, long nowNs, @Nullable AirLog log) {
         long knownUpTo = turn.grant > recording ? 0 : turn.knownUpTo;
         long last = sent.grant() == turn.grant ? sent.last() : 0;
-        turn.knownUpTo = turn.knownUpTo == NEVER ? last : Math.max(turn.knownUpTo, last);
+        turn.knownUpTo = Math.min(turn.knownUpTo, last);
         if (last <= knownUpTo || sent.equals(turn.logged)) {
             return;
         }
         boolean hasStart = sent.first() > knownUpTo;
         long endNs =
                 from.clock.isKnown() ? from.clock.earliestLocalNs(sent.endUs(), nowNs) + from.wall.creditNs() : nowNs;
-        if (log != null) {
-            turn.logged = sent;
+        long highest = from.microphone.highest();
+        boolean isAwaited = last > highest && nowNs - endNs < FRAMES_FOLLOW_NS;
+        long lastDue = isAwaited ? highest : last;
+        if (log != null && lastDue >= sent.first() && lastDue > knownUpTo) {
+            turn.logged = isAwaited ? turn.logged : sent;
             log.add(
                     new Run(
                             turn.grantOfFrames(),
-                            hasStart ? sent.first() : last,
-                            last,
+                            hasStart ? sent.first() : lastDue,
+                            lastDue,
                             endNs,
                             endNs,
                             !from.hello.yields()),
                     hasStart);
-        } else if (last > from.microphone.highest() && turn.mayYetBeAired(nowNs)) {
+        }
+        if ((log == null || isAwaited) && last > highest && turn.mayYetBeAired(nowNs)) {
             turn.unaired = new Run(turn.grantOfFrames(), last, last, endNs, endNs, false);
         }
     }
