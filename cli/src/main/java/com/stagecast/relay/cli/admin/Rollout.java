@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.admin;
 
+import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.cli.admin.ClusterWatch.Spell;
 import com.stagecast.relay.cli.admin.UpgradeOrder.Stage;
 import com.stagecast.relay.control.ops.ClusterInfo;
@@ -7,10 +8,12 @@ import com.stagecast.relay.control.ops.ClusterInfo.CellInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.Health;
 import com.stagecast.relay.control.ops.ClusterInfo.NodeInfo;
 import com.stagecast.relay.core.catalog.Joined;
+import com.stagecast.relay.protocol.wire.Role;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -88,34 +91,46 @@ final class Rollout {
 
     /** For a cluster that a build has harmed: it asks only that no restart leaves a fault that was not there before. */
     void back(List<Stage> stages) throws IOException, InterruptedException {
-        List<NodeInfo> nodes = stages.stream()
+        Set<String> planned = stages.stream()
                 .flatMap(stage -> stage.nodes().stream())
-                .toList()
-                .reversed();
+                .map(NodeInfo::name)
+                .collect(Collectors.toSet());
         // These carry nothing, and may need each other in order to come up.
-        List<NodeInfo> down = nodes.stream().filter(Rollout::doesNoWork).toList();
+        ClusterInfo cluster = source.look();
+        List<NodeInfo> down = cluster.nodes().stream()
+                .filter(node -> planned.contains(node.name()) && doesNoWork(node, cluster))
+                .toList();
         for (NodeInfo node : down) {
-            source.note("Restarting " + node.name() + ", which is down");
-            hosts.restart(node);
+            source.note("Restarting " + node.name() + ", which does no work");
+            try {
+                hosts.restart(node);
+            } catch (Failure e) {
+                source.note(e.getMessage() + ", so going on with the others");
+            }
         }
         if (!down.isEmpty()) {
-            watch.await("not all nodes have come back", SETTLES_IN_S, now -> missing(now, down), _ -> List.of());
+            watch.await(
+                    "not all nodes have come back. Repair each, or drain it to leave it out",
+                    SETTLES_IN_S,
+                    now -> missing(now, down),
+                    _ -> List.of());
         }
         for (Stage stage : stages.reversed()) {
             replaceJoinedServers(stage, true);
             for (NodeInfo node : stage.nodes().reversed()) {
-                if (!down.contains(node)) {
-                    restart(node, true);
-                }
+                restart(node, true);
             }
         }
     }
 
     private void restart(NodeInfo node, boolean despiteFaults) throws IOException, InterruptedException {
-        List<String> known = awaitTurn(node.name(), each -> each.name().equals(node.name()), despiteFaults);
-        source.note("Restarting " + node.name() + " on " + node.machine());
-        hosts.restart(node);
-        awaitReturn(node.name(), now -> missing(now, List.of(node)), known);
+        Predicate<NodeInfo> isOld = each -> each.name().equals(node.name()) && UpgradeOrder.needs(each, build);
+        ClusterInfo before = awaitTurn(node.name(), isOld, despiteFaults);
+        if (before.nodes().stream().anyMatch(isOld)) {
+            source.note("Restarting " + node.name() + " on " + node.machine());
+            hosts.restart(node);
+            awaitReturn(node.name(), now -> missing(now, List.of(node)), faults(before));
+        }
     }
 
     private void replaceJoinedServers(Stage stage, boolean despiteFaults) throws IOException, InterruptedException {
@@ -125,26 +140,55 @@ final class Rollout {
         String name = "the joined servers of " + stage.cell();
         Predicate<NodeInfo> isOld = node ->
                 node.cell().equals(stage.cell()) && Joined.isName(node.name()) && UpgradeOrder.needs(node, build);
-        List<String> known = awaitTurn(name, isOld, despiteFaults);
-        source.note("Replacing " + name);
-        hosts.replaceJoinedServers(stage.cell());
-        awaitReturn(
-                name,
-                now -> now.nodes().stream().filter(isOld).map(this::whyNotBack).toList(),
-                known);
+        ClusterInfo before = awaitTurn(name, isOld, despiteFaults);
+        if (before.nodes().stream().anyMatch(isOld)) {
+            source.note("Replacing " + name);
+            hosts.replaceJoinedServers(stage.cell());
+            awaitReturn(
+                    name,
+                    now -> now.nodes().stream()
+                            .filter(isOld)
+                            .map(this::whyNotBack)
+                            .toList(),
+                    faults(before));
+        }
     }
 
-    /** Returns the faults that there are already. */
-    private List<String> awaitTurn(String name, Predicate<NodeInfo> toStop, boolean despiteFaults)
+    /** Returns the last look. It may show a build that was unknown when the order was made. */
+    private ClusterInfo awaitTurn(String name, Predicate<NodeInfo> toStop, boolean despiteFaults)
             throws IOException, InterruptedException {
-        Spell spell = watch.await(
-                "it is not safe to stop " + name,
-                0,
-                now -> concat(
-                        despiteFaults ? List.of() : faults(now),
-                        CellCheck.speakersAtRisk(now.nodes().stream().filter(toStop))),
-                _ -> List.of());
-        return faults(spell.last());
+        return watch.await(
+                        "it is not safe to stop " + name,
+                        0,
+                        now -> concat(
+                                despiteFaults ? List.of() : faults(now),
+                                concat(
+                                        CellCheck.speakersAtRisk(
+                                                now.nodes().stream().filter(toStop)),
+                                        now.nodes().stream()
+                                                .filter(toStop)
+                                                .flatMap(node -> groupsAtRisk(now, node))
+                                                .toList())),
+                        _ -> List.of())
+                .last();
+    }
+
+    /** A member that starts waits for all the others, or for a majority without itself. */
+    private static Stream<String> groupsAtRisk(ClusterInfo cluster, NodeInfo toStop) {
+        return Stream.of(Role.REGISTRY, Role.DIRECTORY)
+                .filter(toStop.roles()::contains)
+                .flatMap(role -> {
+                    List<NodeInfo> others = cluster.nodes().stream()
+                            .filter(node -> node.roles().contains(role) && !node.equals(toStop))
+                            .filter(node -> role == Role.REGISTRY || node.cell().equals(toStop.cell()))
+                            .toList();
+                    List<NodeInfo> away = others.stream()
+                            .filter(node -> node.health() == Health.DOWN)
+                            .toList();
+                    return others.size() - away.size() > (others.size() + 1) / 2
+                            ? Stream.empty()
+                            : away.stream().map(node -> "its group would stop until " + node.name() + " is back");
+                });
     }
 
     private void awaitReturn(String name, Function<ClusterInfo, List<String>> missing, List<String> known)
@@ -166,7 +210,7 @@ final class Rollout {
     private List<String> missing(ClusterInfo cluster, List<NodeInfo> restarted) {
         return cluster.nodes().stream()
                 .filter(node -> restarted.stream().anyMatch(each -> each.name().equals(node.name())))
-                .filter(node -> doesNoWork(node) || !node.build().equals(build))
+                .filter(node -> doesNoWork(node, cluster) || !node.build().equals(build))
                 .map(this::whyNotBack)
                 .toList();
     }
@@ -177,10 +221,12 @@ final class Rollout {
                 : node.name() + " runs " + node.build() + ", and not " + build;
     }
 
-    private static boolean doesNoWork(NodeInfo node) {
+    /** An unknown build is no sign of it: a cell's servers work on while the directory that reports their builds is away. */
+    private static boolean doesNoWork(NodeInfo node, ClusterInfo cluster) {
         return node.health() == Health.DOWN
-                || node.build().isEmpty()
-                || node.fit().standsAside();
+                || node.fit().standsAside()
+                || (node.roles().equals(List.of(Role.DIRECTORY))
+                        && CellCheck.find(cluster, node.cell()).health() == Health.DOWN);
     }
 
     /** Of the whole cluster. */

@@ -58,7 +58,14 @@ final class UpgradeCommand implements Callable<Integer>, Rollout.Hosts {
     public Integer call() throws IOException, InterruptedException {
         patience.check();
         ClusterWatch.Source source = ClusterWatch.through(api);
-        List<Stage> stages = stagesFor(source.look());
+        ClusterInfo cluster = source.look();
+        List<Stage> wanted = stagesFor(cluster);
+        List<Stage> stages = UpgradeOrder.thatFit(wanted, cluster, Levels.OWN, back);
+        List<String> kept = wanted.stream()
+                .filter(stage -> !stages.contains(stage))
+                .map(Stage::name)
+                .toList();
+        kept.forEach(name -> api.note(name + " keeps its build, since its level has been raised."));
         if (dryRun) {
             List<Step> steps = stages.stream()
                     .flatMap(stage ->
@@ -82,7 +89,8 @@ final class UpgradeCommand implements Callable<Integer>, Rollout.Hosts {
         } else if (!stages.isEmpty()) {
             rollout.forward(stages);
         }
-        api.note("Every node" + (cell.isEmpty() ? "" : " of " + cell) + " runs " + Build.VERSION + ".");
+        api.note("Every " + (kept.isEmpty() ? "" : "other ") + "node" + (cell.isEmpty() ? "" : " of " + cell) + " runs "
+                + Build.VERSION + ".");
         api.print(new Outcome(Build.VERSION, source.look().upgrade().advice()));
         return 0;
     }
@@ -91,20 +99,9 @@ final class UpgradeCommand implements Callable<Integer>, Rollout.Hosts {
         if (!cell.isEmpty()) {
             CellCheck.find(cluster, cell);
         }
-        List<Stage> stages = UpgradeOrder.of(cluster, Build.VERSION).stream()
+        return UpgradeOrder.of(cluster, Build.VERSION).stream()
                 .filter(stage -> cell.isEmpty() || stage.cell().equals(cell))
                 .toList();
-        int level = cluster.upgrade().level();
-        for (Stage stage : stages) {
-            int ofCell = stage.cell().isEmpty()
-                    ? level
-                    : CellCheck.find(cluster, stage.cell()).level();
-            String trouble = Levels.OWN.trouble(level, ofCell);
-            if (!trouble.isEmpty()) {
-                throw new Failure("nothing was restarted. With this build, a node of " + stage.name() + " " + trouble);
-            }
-        }
-        return stages;
     }
 
     @Override

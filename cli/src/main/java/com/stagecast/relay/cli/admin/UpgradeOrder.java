@@ -1,14 +1,17 @@
 package com.stagecast.relay.cli.admin;
 
+import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.CellInfo;
 import com.stagecast.relay.control.ops.ClusterInfo.NodeInfo;
 import com.stagecast.relay.core.catalog.Joined;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -58,6 +61,25 @@ final class UpgradeOrder {
         stages.addAll(ofCells.stream().skip(1).toList());
         stages.removeIf(stage -> stage.nodes().isEmpty() && stage.joined().isEmpty());
         return stages;
+    }
+
+    /** Throws a {@link Failure} unless a build of these levels can run in every stage. The way back leaves out raised cells, if that leaves any stage. */
+    static List<Stage> thatFit(List<Stage> stages, ClusterInfo cluster, Levels levels, boolean back) {
+        int level = cluster.upgrade().level();
+        Function<Stage, String> trouble = stage -> levels.trouble(
+                level,
+                stage.cell().isEmpty()
+                        ? level
+                        : CellCheck.find(cluster, stage.cell()).level());
+        List<Stage> fitting =
+                stages.stream().filter(stage -> trouble.apply(stage).isEmpty()).toList();
+        for (Stage stage : stages) {
+            if (!fitting.contains(stage) && (!back || fitting.isEmpty())) {
+                throw new Failure("nothing was restarted. With this build, a node of " + stage.name() + " "
+                        + trouble.apply(stage));
+            }
+        }
+        return fitting;
     }
 
     /** A drained node that has exited is meant to stay away, and so is a joined server that is leaving. */

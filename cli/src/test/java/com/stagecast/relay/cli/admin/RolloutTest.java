@@ -13,6 +13,7 @@ import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.directory.CanaryState;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.level.Fit;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -142,6 +143,56 @@ class RolloutTest {
         assertThat(cluster.restarted).isEqualTo(ORDER);
     }
 
+    @Test
+    void theWayBackLeavesServersAloneWhoseBuildIsUnknownOnlyBecauseTheirDirectoryIsDown() throws Exception {
+        cluster.add("d1", Role.DIRECTORY, "west").upAtNs = Long.MAX_VALUE;
+        cluster.node("w1").build = "new";
+
+        back();
+
+        assertThat(cluster.restarted).containsExactly("d1", "w1");
+        assertThat(cluster.mostAway).isOne();
+    }
+
+    @Test
+    void aHostThatCannotBeReachedDoesNotKeepOtherNodesDown() {
+        Stream.of("a1", "a2", "b1").forEach(name -> cluster.node(name).upAtNs = Long.MAX_VALUE);
+        cluster.unreachable = "a1";
+
+        assertThatThrownBy(this::back).hasMessageEndingWith("drain it to leave it out: a1 is not up");
+        assertThat(cluster.restarted).containsExactlyInAnyOrder("a2", "b1");
+    }
+
+    @Test
+    void noMemberOfAGroupOfThreeIsRestartedWhileADrainedOneIsDown() throws Exception {
+        Node away = cluster.add("r3", Role.REGISTRY, "");
+        away.upAtNs = Long.MAX_VALUE;
+        away.drainByMs = Long.MAX_VALUE;
+
+        assertThatThrownBy(this::forward)
+                .hasMessage("it is not safe to stop r2: its group would stop until r3 is back");
+
+        cluster.add("r4", Role.REGISTRY, "");
+        cluster.add("r5", Role.REGISTRY, "");
+        forward();
+        assertThat(cluster.restarted).contains("r1", "r2", "r4", "r5").doesNotContain("r3");
+    }
+
+    @Test
+    void aRaisedCellStaysWhileTheRestGoesBack() {
+        cluster.nodes.values().forEach(node -> node.build = "new");
+        cluster.westLevel = 2;
+        ClusterInfo now = cluster.look();
+        List<UpgradeOrder.Stage> all = UpgradeOrder.of(now, "old");
+        Levels old = new Levels(1, 1);
+
+        assertThat(UpgradeOrder.thatFit(all, now, old, true)).isEqualTo(all.subList(1, all.size()));
+        assertThatThrownBy(() -> UpgradeOrder.thatFit(all, now, old, false))
+                .hasMessageContaining("a node of west is too old");
+        assertThatThrownBy(() -> UpgradeOrder.thatFit(all.subList(0, 1), now, old, true))
+                .hasMessageContaining("a node of west is too old");
+    }
+
     private void forward() throws Exception {
         cluster.installed = "new";
         new Rollout(cluster, cluster, "new", new Patience()).forward(UpgradeOrder.of(cluster.look(), "new"));
@@ -159,6 +210,7 @@ class RolloutTest {
         String build = "old";
         long upAtNs;
         long unprotectedUntilNs;
+        long drainByMs;
 
         Node(String name, Role role, String cell) {
             this.name = name;
@@ -174,6 +226,8 @@ class RolloutTest {
         Consumer<Node> afterRestart = _ -> {};
         String installed = "";
         CanaryState canary = CanaryState.HEARING;
+        String unreachable = "";
+        int westLevel = 1;
         int listeners = 50;
         long poorSinceNs = Long.MAX_VALUE;
         long answersAtNs;
@@ -195,12 +249,20 @@ class RolloutTest {
                     .forEach(node -> nodes.put(node.name, node));
         }
 
+        Node add(String name, Role role, String cell) {
+            nodes.put(name, new Node(name, role, cell));
+            return node(name);
+        }
+
         Node node(String name) {
             return Objects.requireNonNull(nodes.get(name));
         }
 
         @Override
         public void restart(NodeInfo info) {
+            if (info.name().equals(unreachable)) {
+                throw new Failure("no route to the host");
+            }
             Node node = node(info.name());
             restarted.add(node.name);
             node.build = installed;
@@ -230,10 +292,24 @@ class RolloutTest {
                     0,
                     new Upgrade(1, 1, Upgrade.Step.NONE, List.of(), ""),
                     List.of(
-                            new CellInfo("west", Health.UP, canary, 1, 100, 0, listeners, 200, List.of()),
+                            new CellInfo(
+                                    "west",
+                                    answers("west") ? Health.UP : Health.DOWN,
+                                    canary,
+                                    westLevel,
+                                    100,
+                                    0,
+                                    listeners,
+                                    200,
+                                    List.of()),
                             new CellInfo("east", Health.UP, CanaryState.HEARING, 1, 100, 0, listeners, 200, List.of())),
                     List.of(),
                     nodes.values().stream().map(this::describe).toList());
+        }
+
+        private boolean answers(String cell) {
+            return nodes.values().stream()
+                    .noneMatch(node -> node.role == Role.DIRECTORY && node.cell.equals(cell) && node.upAtNs > nowNs);
         }
 
         private NodeInfo describe(Node node) {
@@ -242,7 +318,7 @@ class RolloutTest {
             return new NodeInfo(
                     node.name,
                     isUp ? Health.UP : Health.DOWN,
-                    isUp ? node.build : "",
+                    isUp && answers(node.cell) ? node.build : "",
                     1,
                     1,
                     isUp ? Fit.FITS : Fit.UNKNOWN,
@@ -256,7 +332,7 @@ class RolloutTest {
                     100,
                     0,
                     new Vitals(true, 0, 0, 0, 0, 0, nowNs / Timing.SECOND, poorReports, 0, CanaryState.NONE),
-                    0,
+                    node.drainByMs,
                     nowNs < node.unprotectedUntilNs ? 1 : 0,
                     false,
                     "");
