@@ -163,6 +163,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Warm for browsers, and no larger bundles in their rush](decisions/warm-for-browsers.md)
 - [A rush of browsers, again](measurements/a-rush-of-browsers-again.md)
 - [A stall costs a browser no new connection](decisions/a-stall-costs-no-connection.md)
+- [Hellos wait while a server has no time for their joins](decisions/hellos-behind-joins.md)
 - [A browser's resumption, and its change of room](decisions/browser-resumption.md)
 
 ## Running it

@@ -52,3 +52,22 @@ The witnesses of the first three kinds were all WebRTC listeners. [A small simul
 
 Servers logged `SRTP index … is not above …`. A cohort's packet that begins a take waits for the next turn, and the padding of a takeover, which has a higher index, could pass it. SRTP then refused to seal the packet, so no nonce was used twice, but the rest of the cohort lost it too.
 Padding now waits behind such a packet. That cause was found by reading the code, and no test reproduces it.
+
+## The second run
+
+It ran on 74e8b274, after [the loop was ended](../decisions/a-stall-costs-no-connection.md), on 51 machines of 8 cores. The voice hosts lost 22% of their time. [The run](failed/one-cell-with-browsers-2.json.gz) is void, since its clients fell 337 ms behind, and would have failed.
+
+| | First run | Second |
+|---|---|---|
+| Seated before the faults | collapsed at 170,000 | 200,000 |
+| Out of order, twice, late, fenced | 20,635, 5,674, 53,261, 122 | none |
+| Delivered on WebRTC, and its p99 | 81.6%, 561 ms | 98.9%, 198 ms |
+| DTLS handshakes, and players adopted | 192,548, 79,675 | 50,544, 9,884 |
+| Voice servers' cores with no fault | 76 | 51 |
+| Of that, computing for sockets, TLS and handshakes | 20 | 6.5 |
+| Of that, collectors | 5.9 | 0.7 |
+
+Two things were left.
+
+- **The rejoin collapsed, for apps too:** 119,256 had not heard after 13 s. [Browsers' TLS starved the joins](../decisions/hellos-behind-joins.md).
+- **A few gaps lasted 4 to 11 s after a fault, and one 37 s with none.** The slowest 1% of the 4,575 gaps after the machine's loss began at 0.8 s. Their lengths fit WebRTC listeners whose socket lived while their packets were refused or missing. The client notices that by its statuses' count of packets, and the drill's model did not, which it now does. Why the packets failed was not traced. One lead is a standby that leaps after a failed hand-back, of which there were 4,849, and dies before its owner has heard of that.

@@ -24,7 +24,7 @@ final class Handshakes {
     /** While hellos are held back one is answered this often, since it may be a speaker's. */
     private static final long TRICKLE_NS = 25 * Timing.MS;
 
-    private static final Runnable NAP = () -> LockSupport.parkNanos(5 * Timing.MS);
+    private static final long NAP_NS = 5 * Timing.MS;
 
     private final FairQueue<Turn> hellos = new FairQueue<>();
     private final FairQueue<Runnable> laterSteps = new FairQueue<>();
@@ -107,7 +107,7 @@ final class Handshakes {
             }
         }
         if (laterSteps.isEmpty()) {
-            return hellos.isEmpty() ? null : NAP;
+            return hellos.isEmpty() ? null : () -> LockSupport.parkNanos(NAP_NS);
         }
         return laterSteps.next();
     }
