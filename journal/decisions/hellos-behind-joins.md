@@ -42,3 +42,13 @@ A quiet virtual EPYC of 32 cores ran f884002d and 60516034 alternately, with bot
 
 Of the 20 s, the voice thread takes 7.8, two thirds of it audio for those who are in. DTLS and tokens take 5.0, sockets and HTTP 3.8, TLS 1.2 and the compilers 1.0.
 The profile is flat. Its largest single item is OpenSSL 3.0's decoder for the peer's certificate, at 30% of the workers' time. The benchmark's players also give up after 8 s and call again, 2,700 to 4,100 times.
+
+## What a seated browser costs
+
+500 WebRTC listeners sat on two real servers, on loopback without TLS, with the final's speech, on four cores of a busy machine. Each figure is for 18 s, and the builds ran alternately. The new one has the last change above and [beacons as padding](a-stall-costs-no-connection.md), which were not measured apart.
+
+| | Before | After |
+|---|---|---|
+| The sockets' threads, s of CPU | 2.30, 2.43 | 0.45, 0.48 |
+| Their wake-ups | 16,200, 16,400 | 4,000, 3,100 |
+| The voice threads, s of CPU | 5.1, 5.3 | 4.8, 5.1 |
