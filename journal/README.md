@@ -49,6 +49,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Operations that cannot silence or unfence a show](decisions/safe-operations.md)
 - [Refusing what will not fit](decisions/running-out-of-memory.md)
 - [Any member answers, from its own log](decisions/serving-the-api.md)
+- [Proving in CI that an upgrade rolls](decisions/proving-upgrades.md)
 - [The directory: claims under tenures, and batches at two levels](decisions/directory.md)
 - [A restore waits for every broker](decisions/a-restore-waits-for-brokers.md)
 - [A deposed broker carries its lane through the barrier](decisions/moving-a-slot.md)
