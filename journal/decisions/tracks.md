@@ -63,4 +63,8 @@ After that, 1,000 schedules of `drill fuzz --stages` had no violation. The longe
 The brokers are within their target of one core for 1,000 stages, and no delay is added. **10,000 stages were not carried whole on one machine.** In the last two rows the machine was full, and each voice server carried 1,500 to 2,500 rooms, counting those of its standbys.
 In a profile with 700 rooms, the one thread that merges a server's lanes was 47% busy, so it fills at about 1,500. Its time is spread over the small objects of each room and voice, which points to cache misses.
 The benchmark now gives each voice server one thread, so that more of them fit. Two runs in that form lost more than half of their CPU to their host, and never finished connecting.
-A third, of 10,000 stages, connected every voice and was stopped by its time limit before it had measured. The conversation of real browsers has not been run beside 2,000 stages.
+A third, of 10,000 stages, connected every voice and was stopped by its time limit before it had measured.
+
+[10,000 stages](small-rooms.md#the-question-for-real-machines) have since passed on real machines.
+The conversation of three browsers and a Java player passed once beside 2,000 stages, on 32 cores with ten voice servers. The broker's death cost no gap and the voice server's 107 ms, and the other stages got 99.99%.
+With six servers it failed twice, before any fault: a browser had no standby after 20 s. The cause was not found.
