@@ -66,3 +66,4 @@ Six brokers lost their slots for starting 6 s after the registry. One that has n
 The next run deposed four healthy brokers after one crash. A hand-off had the dead one deposed at 0.61 s, before the bridges had called it gone, so the spare beside it was passed over for carrying the final. Its slot went to Brazil, whose other lane then moved to Europe, and 3,000 European rooms had a p99 of 243 ms for the rest of the night.
 The choice now waits for the bridges, within the barrier, and puts the region before an idle spare. An empty main slot no longer counts as load.
 In that run the loss of the caster's region silenced the final for 1.4 s in two of the three other regions. Its lane in the third was heard there throughout, so I take it that the way round was too long. That is not mended.
+A small night in the simulation then showed the main slot leaving at once for an idle spare in another region. It now waits for one in its own.

@@ -156,6 +156,11 @@ class LanesApartTest {
         stage.world.runFor(SECOND);
 
         assertThat(stage.catalog().slot(slot).isHeldBy(spare)).isTrue();
+        stage.world.runFor(30 * SECOND);
+        assertThat(stage.catalog().slots())
+                .as("nor does either slot go to an idle spare elsewhere")
+                .filteredOn(each -> each.isHeldBy(spare))
+                .hasSize(2);
     }
 
     @Test

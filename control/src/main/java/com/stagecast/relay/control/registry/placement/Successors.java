@@ -129,6 +129,8 @@ final class Successors {
         } else if (isLoad(slot) && slotsOf(holder) > 1) {
             return staying(slot, REBALANCE_NS)
                     .filter(next -> slotsOf(next) == 0 && !sharesMachine(next))
+                    // Main rooms would rather share a broker than leave their region.
+                    .filter(next -> standardSlotsOf(holder) > 1 || next.region().equals(holder.region()))
                     .filter(next -> roomsInOneRegion(slot, next) <= roomsInOneRegion(slot, holder));
         }
         return Optional.empty();
