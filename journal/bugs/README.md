@@ -585,7 +585,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [`listen --out` mixed stereo down if a mono speaker came first](storage/stereo-written-as-mono.md)
 - [A file was too short if a recorder was told the time late](storage/tape-set-by-a-late-clock.md)
 - [A file held speech from long after its stop](storage/missed-stop-taken-for-a-step.md)
-- [A recorder that is told the time late misplaces a file's start or stop (open)](storage/recorder-told-the-time-late.md)
+- [A recorder that is told the time late misplaces a file's start or stop](storage/recorder-told-the-time-late.md)
 - [The time that a holder was away was counted as missing frames](storage/silence-counted-as-missing.md)
 - [A stage's recording was called whole though no mixer had run](storage/whole-without-a-mix.md)
 - [The upgrade split a registry that was never restored](storage/upgrade-splits-members-that-caught-up.md)

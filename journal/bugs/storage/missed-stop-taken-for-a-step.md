@@ -11,3 +11,5 @@
 **Cost.** One byte a second in a piece. If recorders are out of touch with the registry and then all go down, and the clocks go back before the stop, the file can lack what was said while they were out of touch, and 2 s more.
 
 **Tests.** `RecordedTimeTest.recordersThatHearOfTheStopLateAndAreKilledAtOnce…` and `norDoThoseThatAreKilledBeforeACutOffRegistryCanTellThem`, which both failed before. `aStepBackWhileNoRecorderRunsCostsNoFrame` guards the other side. `norIfTheRegistryWasCutOff…` shows the cost, and is expected to fail.
+
+**Later.** Brokers now flag the frames of a recording, which is [proved by numbers](../../decisions/proof-of-a-whole-recording.md), so no date cuts a file and the cost is gone. A stop that cannot reach the brokers is not answered, and the recording runs on: `RecordedTimeTest.aStopThatCannotReachTheBrokers…`.

@@ -19,3 +19,5 @@ That is why seeds 3 and 23 of `drill fuzz --recordings` fail, and no others of t
 Two narrower cases remain too. A lost broker's last account ends up to 900 ms before its death, and the bridges vouch only from their last frame on. And its successor comes about 2 s later, when the tapes of a stage that ended at once have stopped.
 
 **Test.** `WholeAfterOneFaultTest`, whose `alsoIfABrokerAndABridgeDie…` is an expected failure, `WholeNeedsProofTest.wordsThatOneCellHeard…`, which plays the second run, and `RandomSchedulesTest.aRecordingIsWhatWasHeardThroughOneFault`.
+
+**Later.** Accounts have given way to reports, and a file is [proved by numbers](../../decisions/proof-of-a-whole-recording.md). What cannot be fixed is the same.

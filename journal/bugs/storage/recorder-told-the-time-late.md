@@ -1,4 +1,4 @@
-# A recorder that is told the time late misplaces a file's start or stop (open)
+# A recorder that is told the time late misplaces a file's start or stop
 
 **Found by** a model-written checker of clients' records, on real processes with starved cores.
 
@@ -12,3 +12,5 @@ With 100 ms on the way to the recorders, the simulation shows each error at 100 
 Going by the quickest answer of a longer time would take a small step of the clocks for a delay. Neither was built.
 
 **Tests.** `RecordedTimeTest.norDoTheyRecordPastTheStopIfTheyAreToldItLateThen` and `norDoTheyMoveSpeechIfTheyAreToldItLateForLonger`, which are expected to fail.
+
+**Later.** Fixed. Brokers' flags decide a file's first and last frame, and a tape goes by its own host's wall clock while that may be right. Both tests pass.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `WholeNeedsProofTest.theTimeThatTheHolderWasAway…`, which says 1,429 for 28 without the fix. `WholeNeedsProofTest.aReturningHoldersFirstWords…` is expected to fail.
+
+**Later.** A source's pings now name its take's first number, so the count is exact and that test passes. The estimate remains for apps of 0.5.0.

@@ -13,3 +13,5 @@
 **Cost.** A recorded room's listeners wait the mix's 20 to 45 ms, and do not hear a voice that is over 150 ms old. After a start or a stop, a listener's server and a newer standby differ in form. On real processes a failover from tracks to the mix then cost 440 ms, since the client refuses a mix for 400 ms after a track. And a listener on the mix, whose server paused for 250 ms, went on fetching tracks from its standby, 170 ms late and with none lost, until its next failover: each track renews that refusal, and `CatchUp` takes the refused mix for a wait.
 
 **Test.** `RecordedStageTest.speechThatNoMixerWasThereFor…` and `RecordedStageTest.aListenerHearsNoVoice…` fail without the fix. `RecordedStageTest.norDoesOneWhoJoinedBefore…` is expected to fail.
+
+**Later.** A stage is now recorded from its tracks and [proved by numbers](../../decisions/proof-of-a-whole-recording.md), which ends all that was left, and the cost. `RecordedStageTest.speechThatNoMixerWasThereFor…` and `aVoiceThatIsTooLate…` take the place of these tests.

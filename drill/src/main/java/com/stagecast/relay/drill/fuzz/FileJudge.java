@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -44,6 +45,9 @@ final class FileJudge {
 
     /** For each voice of a stage, and otherwise only for the first. */
     private final List<NavigableSet<Long>> heard = List.of(new TreeSet<>(), new TreeSet<>());
+
+    /** The same in a stage's live mix, which is dated by its oldest voice. So any other was said up to a frame's life later. */
+    private final List<NavigableSet<Long>> heardMixed = List.of(new TreeSet<>(), new TreeSet<>());
 
     private final List<String> violations = new ArrayList<>();
     private long deliveries;
@@ -79,7 +83,7 @@ final class FileJudge {
                 @Override
                 public void onVoice(Voice voice, Frame frame) {
                     heard.get(voice.participant().equals(Sources.name(0)) ? 0 : 1)
-                            .add(capturedNs(frame) / Timing.MS);
+                            .add(frame.mediaUs() / 1000);
                     deliveries++;
                 }
 
@@ -96,7 +100,9 @@ final class FileJudge {
                         long saidMs = saidAtMs(frame.payload(), capturedNs / Timing.MS - FRAME_MS);
                         reading.of(frame)
                                 .voices()
-                                .forEach(voice -> heard.get(voice).add(saidMs));
+                                .forEach(voice -> (holder.isStage() ? heardMixed : heard)
+                                        .get(voice)
+                                        .add(saidMs));
                     }
                     if (holder == Sources.Holder.APP && frame.startsTake()) {
                         long twiceMs = Math.max(0, (lastNs - capturedNs) / Timing.MS + FRAME_MS);
@@ -139,7 +145,8 @@ final class FileJudge {
             long stopMs = info.stoppedAtMs() - epochMs;
             List<NavigableMap<Long, Long>> places = read(
                     Objects.requireNonNull(storage.objects().get(info.file().audio())), startMs, hadOneFault);
-            for (NavigableSet<Long> ofVoice : heard) {
+            for (NavigableSet<Long> ofVoice :
+                    Stream.concat(heard.stream(), heardMixed.stream()).toList()) {
                 ofVoice.headSet(startAnsweredMs + slackMs()).clear();
                 ofVoice.tailSet(stopCalledMs - FRAME_MS - (hadOneFault ? 0 : Timing.MAX_AGE_NS / Timing.MS))
                         .clear();
@@ -170,10 +177,9 @@ final class FileJudge {
         }
         List<Long> lacking = IntStream.range(0, heard.size())
                 .boxed()
-                .flatMap(voice -> heard.get(voice).stream()
-                        .filter(atMs -> places.get(voice)
-                                .subMap(atMs - slackMs(), atMs + slackMs() + 1)
-                                .isEmpty()))
+                .flatMap(voice -> Stream.concat(
+                        lacking(heard.get(voice), places.get(voice), 0),
+                        lacking(heardMixed.get(voice), places.get(voice), Timing.MAX_AGE_NS / Timing.MS)))
                 .map(atMs -> atMs - startMs)
                 .sorted()
                 .toList();
@@ -200,6 +206,12 @@ final class FileJudge {
                     long nextMs = Objects.requireNonNullElse(kept.higher(atMs), atMs);
                     return nextMs - atMs >= 2 * FRAME_MS && nextMs - atMs < 500;
                 });
+    }
+
+    private Stream<Long> lacking(Set<Long> heardMs, NavigableMap<Long, Long> places, long mayBeLaterMs) {
+        return heardMs.stream()
+                .filter(atMs -> places.subMap(atMs - slackMs(), atMs + slackMs() + mayBeLaterMs + 1)
+                        .isEmpty());
     }
 
     private long slackMs() {
