@@ -221,9 +221,10 @@ final class Rollout {
                 : node.name() + " runs " + node.build() + ", and not " + build;
     }
 
-    /** An unknown build is no sign of it: a cell's servers work on while the directory that reports their builds is away. */
+    /** An unknown build alone is no sign of it: a cell's servers work on while the directory that reports their builds is away. */
     private static boolean doesNoWork(NodeInfo node, ClusterInfo cluster) {
         return node.health() == Health.DOWN
+                || (node.health() == Health.UNKNOWN && node.build().isEmpty())
                 || node.fit().standsAside()
                 || (node.roles().equals(List.of(Role.DIRECTORY))
                         && CellCheck.find(cluster, node.cell()).health() == Health.DOWN);

@@ -155,6 +155,17 @@ class RolloutTest {
     }
 
     @Test
+    void aCellOfWhichNothingIsHeardIsRestartedAllAtOnce() throws Exception {
+        cluster.add("d1", Role.DIRECTORY, "west");
+        Stream.of("d1", "w1", "w2").forEach(name -> cluster.node(name).upAtNs = Long.MAX_VALUE);
+
+        back();
+
+        assertThat(cluster.restarted).containsExactlyInAnyOrder("d1", "w1", "w2");
+        assertThat(cluster.nowNs).isLessThan(10 * Timing.SECOND);
+    }
+
+    @Test
     void aHostThatCannotBeReachedDoesNotKeepOtherNodesDown() {
         Stream.of("a1", "a2", "b1").forEach(name -> cluster.node(name).upAtNs = Long.MAX_VALUE);
         cluster.unreachable = "a1";
@@ -317,7 +328,7 @@ class RolloutTest {
             long poorReports = Math.max(0, nowNs - poorSinceNs) / Timing.SECOND;
             return new NodeInfo(
                     node.name,
-                    isUp ? Health.UP : Health.DOWN,
+                    isUp ? Health.UP : node.role == Role.VOICE && !answers(node.cell) ? Health.UNKNOWN : Health.DOWN,
                     isUp && answers(node.cell) ? node.build : "",
                     1,
                     1,
