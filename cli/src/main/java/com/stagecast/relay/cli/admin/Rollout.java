@@ -35,6 +35,8 @@ final class Rollout {
     interface Hosts {
         void restart(NodeInfo node) throws IOException, InterruptedException;
 
+        boolean canReplaceJoinedServers();
+
         void replaceJoinedServers(String cell) throws IOException, InterruptedException;
     }
 
@@ -133,17 +135,26 @@ final class Rollout {
         }
     }
 
-    private void replaceJoinedServers(Stage stage, boolean despiteFaults) throws IOException, InterruptedException {
-        if (stage.joined().isEmpty()) {
+    private void replaceJoinedServers(Stage stage, boolean back) throws IOException, InterruptedException {
+        // Those whose build does not start are not listed.
+        boolean mayBeUnlisted = back && !stage.cell().isEmpty() && hosts.canReplaceJoinedServers();
+        if (stage.joined().isEmpty() && !mayBeUnlisted) {
             return;
         }
         String name = "the joined servers of " + stage.cell();
         Predicate<NodeInfo> isOld = node ->
                 node.cell().equals(stage.cell()) && Joined.isName(node.name()) && UpgradeOrder.needs(node, build);
-        ClusterInfo before = awaitTurn(name, isOld, despiteFaults);
-        if (before.nodes().stream().anyMatch(isOld)) {
+        ClusterInfo before = awaitTurn(name, isOld, back);
+        if (mayBeUnlisted || before.nodes().stream().anyMatch(isOld)) {
             source.note("Replacing " + name);
-            hosts.replaceJoinedServers(stage.cell());
+            try {
+                hosts.replaceJoinedServers(stage.cell());
+            } catch (Failure e) {
+                if (!stage.joined().isEmpty()) {
+                    throw e;
+                }
+                source.note(e.getMessage() + ", which may have none");
+            }
             awaitReturn(
                     name,
                     now -> now.nodes().stream()

@@ -110,6 +110,11 @@ final class UpgradeCommand implements Callable<Integer>, Rollout.Hosts {
     }
 
     @Override
+    public boolean canReplaceJoinedServers() {
+        return !joined.isBlank();
+    }
+
+    @Override
     public void replaceJoinedServers(String name) throws IOException, InterruptedException {
         run("--joined", joined, name, Map.of("CELL", name));
     }

@@ -166,6 +166,18 @@ class RolloutTest {
     }
 
     @Test
+    void joinedServersThatNeverStartedAreTakenBackToo() throws Exception {
+        cluster.nodes.remove(JOINED);
+        cluster.node("e1").build = "new";
+        cluster.node("w1").build = "new";
+        cluster.canReplaceJoined = true;
+
+        back();
+
+        assertThat(cluster.restarted).containsExactly("joined servers of east", "e1", "w1");
+    }
+
+    @Test
     void aHostThatCannotBeReachedDoesNotKeepOtherNodesDown() {
         Stream.of("a1", "a2", "b1").forEach(name -> cluster.node(name).upAtNs = Long.MAX_VALUE);
         cluster.unreachable = "a1";
@@ -238,6 +250,7 @@ class RolloutTest {
         String installed = "";
         CanaryState canary = CanaryState.HEARING;
         String unreachable = "";
+        boolean canReplaceJoined;
         int westLevel = 1;
         int listeners = 50;
         long poorSinceNs = Long.MAX_VALUE;
@@ -285,9 +298,17 @@ class RolloutTest {
         }
 
         @Override
+        public boolean canReplaceJoinedServers() {
+            return canReplaceJoined;
+        }
+
+        @Override
         public void replaceJoinedServers(String cell) {
+            if (cell.equals("west")) {
+                throw new Failure("no such release");
+            }
             restarted.add("joined servers of " + cell);
-            node(JOINED).build = installed;
+            add(JOINED, Role.VOICE, cell).build = installed;
         }
 
         @Override
