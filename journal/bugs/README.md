@@ -246,6 +246,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A standby left out frames that were still in time](listening/first-burst-not-made-up.md)
 - [A process that has stood still plays some frames late (narrowed)](listening/late-frames-after-a-pause.md)
 - [A client without UDP could be slow to return after a change of network](listening/slow-return-without-udp.md)
+- [A listener was not told that its only standby was back](listening/returning-standby-not-named.md)
 - [A late hello ended a listener's standby without a word](listening/late-hello-ends-the-standby.md)
 - [A phone on a train once heard nothing for 8 s (open)](listening/long-silence-of-a-phone.md)
 - [A lopsided link between regions had frames played late (narrowed)](listening/lopsided-link.md)

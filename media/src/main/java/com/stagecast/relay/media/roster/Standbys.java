@@ -206,6 +206,9 @@ public final class Standbys {
         if (named != null && !named.lost && !named.server.name().equals(avoid)) {
             return named.server; // the word was lost
         }
+        if (named != null && named.lost && has.isEmpty()) {
+            claim.setStandby(null); // The listener has given it up, so it must be named again if it returns.
+        }
         return name(claim, best(claim.seat().room(), avoid, canDial));
     }
 
