@@ -95,16 +95,29 @@ public final class StallWatch implements AutoCloseable {
         }
     }
 
-    /** Half a second in which half of all the cores' time was stolen is a stall. */
+    /** Half a second in which half of all the cores' time was stolen is a stall, but for the readings at its ends that had less. */
     synchronized void onCoreTimes(long nowNs, CoreTimes cores) {
         Reading start = null;
         while (!readings.isEmpty() && readings.getFirst().atNs() <= nowNs - STOLEN_WINDOW_NS) {
             start = readings.removeFirst();
         }
         readings.addLast(new Reading(nowNs, cores));
-        if (start != null && cores.since(start.cores()).stolenShare() >= 0.5) {
-            add(start.atNs(), nowNs);
+        if (start == null || !isStarved(start, readings.getLast())) {
+            return;
         }
+        Reading first = null;
+        Reading before = start;
+        for (Reading each : readings) {
+            if (isStarved(before, each)) {
+                first = first == null ? before : first;
+                add(first.atNs(), each.atNs());
+            }
+            before = each;
+        }
+    }
+
+    private static boolean isStarved(Reading from, Reading to) {
+        return to.cores().since(from.cores()).stolenShare() >= 0.5;
     }
 
     private synchronized void add(long fromNs, long toNs) {

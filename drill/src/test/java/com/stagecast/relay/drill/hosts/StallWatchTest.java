@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.testing.RealTime;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 @RealTime
@@ -40,6 +41,18 @@ class StallWatchTest {
     @Test
     void halfASecondWithHalfOfTheCoresStolenIsAStallButNoBusyHostIs() throws IOException {
         int[] stolenOf800Ms = {0, 390, 390, 390, 390, 390, 0, 0, 0, 0, 400, 400, 400, 400, 400, 400, 0, 0, 800, 0, 0};
+
+        assertThat(stallsOf(stolenOf800Ms)).containsExactly(new Span(900 * MS, 1500 * MS));
+    }
+
+    @Test
+    void theCalmTimeOnEitherSideIsNot() throws IOException {
+        assertThat(stallsOf(0, 0, 0, 0, 0, 0, 800, 800, 100, 800, 0, 0, 0, 0, 0))
+                .containsExactly(new Span(500 * MS, 900 * MS));
+    }
+
+    /** Takes a reading for each 100 ms of eight cores. */
+    private static List<Span> stallsOf(int... stolenOf800Ms) throws IOException {
         StallWatch watch = new StallWatch(() -> 0);
         watch.close();
 
@@ -48,7 +61,6 @@ class StallWatchTest {
             stolenMs += stolenOf800Ms[i];
             watch.onCoreTimes(i * 100 * MS, new CoreTimes(800L * i - stolenMs, 0, 0, stolenMs));
         }
-
-        assertThat(watch.stalls()).containsExactly(new Span(900 * MS, 1500 * MS));
+        return watch.stalls();
     }
 }
