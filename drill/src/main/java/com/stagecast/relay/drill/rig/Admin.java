@@ -46,9 +46,9 @@ public interface Admin {
     /** Answers once the barrier has passed. An empty speaker revokes the floor. */
     void grant(String requestId, String room, String speaker, Consumer<Answer<Room>> done);
 
-    /** A linearizable read. */
     void setStage(String requestId, String room, List<String> voices, Consumer<Answer<Room>> done);
 
+    /** A linearizable read. */
     void readRoom(String room, Consumer<Answer<Room>> done);
 
     /** The listener's listed assignment of the highest generation, or else one that is only kept. */

@@ -47,7 +47,6 @@ class RandomSchedulesTest {
         assertThat(run.values().get(Key.HANDOFF_GAP_MS)).isBetween(20.0, 500.0);
     }
 
-    /** The servers' threads stall and run each other's turns, and the simulation fails if RTP leaves out of order. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     @Slow
@@ -56,6 +55,7 @@ class RandomSchedulesTest {
                 RandomScenario.withMoves(RandomScenario.usual(seed, false).toToml()))));
     }
 
+    /** The servers' threads stall and run each other's turns, and the simulation fails if RTP leaves out of order. */
     @ParameterizedTest
     @CsvSource({"1, false", "2, false", "3, false", "4, false", "1, true", "2, true"})
     @Slow

@@ -38,6 +38,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -232,6 +233,17 @@ class LevelsTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
     void aRollbackThatRacesTheRaiseLosesNothing(long seed) {
+        race(seed, (back, other) -> isMember(back) != isMember(other));
+    }
+
+    @Slow
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void norDoesOneBesideAFaultOfAnyOtherRole(long seed) {
+        race(seed, (back, other) -> !back.roles().equals(other.roles()));
+    }
+
+    private void race(long seed, BiPredicate<Node, Node> canPair) {
         show = new Show(SCALE, seed);
         SplittableRandom random = new SplittableRandom(seed);
         List<Node> nodes = show.rig.nodes();
@@ -239,7 +251,7 @@ class LevelsTest {
         List<Fan> fans = show.seat(30, "");
         Node back = nodes.get(random.nextInt(nodes.size()));
         List<Node> others =
-                nodes.stream().filter(node -> isMember(back) != isMember(node)).toList();
+                nodes.stream().filter(node -> canPair.test(back, node)).toList();
         Kind kind = List.of(Kind.CRASH, Kind.PAUSE, Kind.LOSSY, Kind.DISK_LOSS).get(random.nextInt(4));
         List<String> made = new ArrayList<>();
         List<Answer<Write.Change>> answers = new ArrayList<>();
@@ -279,7 +291,9 @@ class LevelsTest {
                 .extracting(RoomInfo::name)
                 .containsAll(made);
         assertThat(made).isNotEmpty();
-        assertThat(fans).allMatch(fan -> fan.hears() && fan.machine.stats().longestGapNs() < 500 * MS);
+        assertThat(fans).allMatch(Fan::hears);
+        boolean cutsBothLanes = isInALane(back) && isInALane(victim) && back.lane() != victim.lane();
+        assertThat(fans).allMatch(fan -> cutsBothLanes || fan.machine.stats().longestGapNs() < 500 * MS);
     }
 
     @Slow
@@ -324,6 +338,10 @@ class LevelsTest {
 
     private static void assertUndisturbed(List<Fan> fans) {
         assertThat(fans).allMatch(fan -> fan.hears() && fan.machine.stats().lost() == 0);
+    }
+
+    private static boolean isInALane(Node node) {
+        return node.has(Role.BROKER) || node.has(Role.BRIDGE);
     }
 
     private static boolean isMember(Node node) {

@@ -8,7 +8,6 @@ import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.ClusterInfo;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
-import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.token.Claims;
@@ -22,7 +21,6 @@ import com.stagecast.relay.drill.rig.sim.SimStorage;
 import com.stagecast.relay.drill.rig.sim.seam.Build;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Role;
-import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
@@ -63,7 +61,6 @@ class BadBuildTest {
     private SimCluster cluster;
     private World world;
     private Voices judge;
-    private List<Integer> slots = List.of();
     private int turns;
 
     static Stream<Arguments> flaws() {
@@ -193,18 +190,13 @@ class BadBuildTest {
         }
     }
 
-    /** Hands the floor over in one call. A false count can make the room a main one, and a hand-off amid that move waits out a lease. */
+    /** Hands the floor over, which must take one call. */
     private void goOn() {
         String next = SPEAKERS.get(turns++ % SPEAKERS.size());
         long askedNs = world.nowNs();
         judge.onCall(List.of(), next, true);
-        Answer<RoomInfo> answer = cluster.call(new Write.GrantFloor(ROOM, next));
-        assertThat(answer).isInstanceOf(Answer.Ok.class);
-        List<Integer> slotsNow = ((Answer.Ok<RoomInfo>) answer).value().slots();
-        assertThat(world.nowNs() - askedNs)
-                .as("a hand-off's time")
-                .isLessThan(SECOND + (slots.isEmpty() || slots.equals(slotsNow) ? 0 : Timing.BROKER_LEASE_NS));
-        slots = slotsNow;
+        assertThat(cluster.call(new Write.GrantFloor(ROOM, next))).isInstanceOf(Answer.Ok.class);
+        assertThat(world.nowNs() - askedNs).as("a hand-off's time").isLessThan(SECOND);
         judge.onAnswer(List.of(), next);
         world.runFor(2 * SECOND);
         assertThat(cluster.ok(new Read.ListRecordings("", 0, 10)).recordings()).hasSize(1);
