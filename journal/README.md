@@ -205,6 +205,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A review of the tests that were eased for 0.4.0](decisions/review-of-eased-tests.md)
 - [A review of the tests that were changed for 0.6.0](decisions/review-of-changed-tests-for-0.6.0.md)
 - [A second review of the tests that were changed for 0.6.0](decisions/second-review-of-changed-tests-for-0.6.0.md)
+- [A third review of the tests that were changed for 0.6.0](decisions/third-review-of-changed-tests-for-0.6.0.md)
 
 - [Browser tests on a busy host](decisions/browser-tests-on-a-busy-host.md)
 

@@ -136,6 +136,14 @@ class RandomSchedulesTest {
         assertHeld(RandomRecordings.run(seed));
     }
 
+    /** The judge allows only the overlap that a listener has seen at a take's first frame, and here none has. */
+    @Test
+    @Slow
+    @KnownIssue("twice or out of order")
+    void alsoIfTwoSpeakersOverlapAtASlowHandOff() {
+        assertHeld(RandomRecordings.run(2));
+    }
+
     @Test
     void handOffsLeaveASeedsFaultsAsTheyAre() {
         for (long seed = 1; seed <= 50; seed++) {
