@@ -183,6 +183,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [DNS names are recorded, and a missing hairpin is emulated](decisions/names-and-hairpins.md)
 - [Quality by survey](decisions/quality-by-survey.md)
 - [The registry's members keep the cluster key](decisions/enrolling-without-the-cluster-key.md)
+- [Inner rules leave the manual](decisions/inner-rules-leave-the-manual.md)
 
 ## Testing it
 
