@@ -50,3 +50,20 @@ Doors now count the displaced whom they turn away, share the counts in the load 
 
 Counting only refusals was not enough: 7 of the 10 in `SoldOutTest` got a seat. Once a seat is kept, the door refuses none of them, and those who lose the race for it were not counted.
 So they go on being counted while seats are kept and at most a tenth of the cell is free. All 10 then get one. The tenth bounds what false claims can keep empty for longer than 3 s.
+
+## Details as of 0.6.0
+
+The manual gives what an operator needs. This is the fuller account.
+
+### The admission queue
+
+Joins wait in a queue at the voice server, so that a crowd cannot disturb those who already listen.
+
+- A listener who has lost a seat, or who restores a resumption, goes before newcomers. A connection to a standby is never queued.
+- The join that was last heard from goes first, so abandoned ones wait behind live ones. A host that floods the server waits behind itself.
+- No join waits over 3 s in one queue. It is sent to another server sooner if that would be quicker.
+- A client is told to come back later only if the whole cell is busy or full. It returns in 0.25 to 1 s, or up to 5 s in a flood.
+
+A full server still admits a listener who shows a receipt or a ticket of its cell, if the cell holds that listener's earlier seat.
+An app that has only a token asks each full cell once. A silent listener keeps its seat until its lease ends, or for about a second if many others have just said goodbye and newcomers wait.
+If most pings stop during a rush, audio waits until each listener answers.

@@ -38,3 +38,24 @@ A driver in that mode also receives into the socket's memory, so the socket lend
 | Conformance | In a router's namespace | A counter, as before |
 | `AnyNetworkTest` | On arrival | A counter, which is new |
 | `bench fanout --fault cut`, `ShortestPathTest` | On arrival | A counter |
+
+## Details as of 0.6.0
+
+The manual gives what an operator needs. This is the fuller account.
+
+### AF_XDP
+
+With AF_XDP, a voice server hands whole Ethernet frames to the network driver, which costs less than ordinary UDP. It still receives on ordinary sockets, and loads no XDP program.
+
+These datagrams pass no firewall rule, NAT, connection tracking or queueing discipline of the host, and `tcpdump` there does not show them. So you must turn it on deliberately, even as root:
+
+| The node runs | Give it |
+|---|---|
+| Under systemd | `AmbientCapabilities=CAP_NET_RAW`, with `systemctl edit` |
+| As another user than root | `CAP_NET_RAW`, in any way |
+| As root, as in most containers | `xdp_interface` in `cluster.toml` |
+
+Each sending thread and the hub need a queue of the interface, and 2 MiB of lockable memory. Traffic for other interfaces goes by UDP. The server follows a change of routes within 25 s, and of neighbours within 1 s.
+
+Some other node of the cell must be reachable through that interface, because each thread first tries AF_XDP on it. If AF_XDP stops working, the thread is back on UDP within 400 ms, and keeps retrying.
+The log gives the reason for a fallback in a line that starts with `sending by UDP, because`. AF_XDP works in copy mode, and has been run only on veth pairs.

@@ -111,3 +111,37 @@ One cluster is meant for about 50,000 open rooms, of which 28,000 talk, with 2,0
 So run ten clusters of the usual size, which leaves each registry more than half idle. Let your backend choose a room's cluster when it creates the room, for example by a hash of its name, and give clients that cluster's URL with their token.
 Rooms share nothing, so the clusters need no link between them. Where a room's people are in one region, prefer a cluster whose registry is there too, because [distance lengthens hand-offs](../../README.md#known-issues).
 Give the final a cluster of its own.
+
+## Details as of 0.6.0
+
+The manual gives what an operator needs. This is the fuller account.
+
+### Many rooms
+
+| Role | Give it |
+|---|---|
+| Broker | In each lane, one core for every 2,500 talking rooms, or for about 1,500 if their speakers use the SDK of 0.3.0. A connected speaker who is silent costs about a fifth as much. A broker that has its node to itself uses up to eight cores |
+| Spare broker | Two in each lane of each region, as large as the others: one for main rooms, and one to take over. Warmed up, that takes 2.5 s |
+| Voice server | At most 1,500 talking rooms, counting those that it stands by for. They take half of its hub thread |
+| Bridge | A bridge uses one core. Give each lane of a cell one for every 5,000 rooms that talk there |
+| Registry member | 4 cores, with no audio role beside it. That has carried 5,000 hand-offs a second |
+
+`stagecast bench rooms` measures a broker and a bridge on your machine. Give a broker more where the machine's own cores do the network's work, as on many virtual machines.
+
+A night of 50,000 rooms, of which 28,000 talk, so needs 23 cores of working brokers and 16 of bridges in eight cells, plus the spares. That is calculated, and has not been run.
+
+### One cluster's limits
+
+One cluster is meant for about 50,000 open rooms, of which 28,000 talk, with 2,000 hand-offs a second. Its registry lists only 100,000 connected speakers, and its leader finishes about 7,000 hand-offs a second.
+For ten times that load, which has not been run, use ten clusters, and give the final one of its own.
+
+Let your backend choose a room's cluster, for example by a hash of its name, and give clients that cluster's URL with their token. The clusters need no link between them.
+Prefer a cluster whose registry is near the room's people, because distance lengthens hand-offs.
+
+### Measure your own machine
+
+`./stagecast bench handoffs --rooms 1000 --rate 500` shows what a machine can take. It starts a cluster, connects two speakers to each talking room, and passes the floor between them at that rate.
+Its last line says `held=true` if every call was answered rightly, 99% of them within 900 ms, and the registry kept its leader. Allow about one core for every 200 hand-offs a second, most of it for the speakers and brokers.
+
+One main room runs beside the others, and the figures that begin with `final_` describe it: its grants, its joins, and the frames that its listeners lost.
+To see it beside overloaded brokers, add `--broker-cpus` with one core. The other rooms' brokers then share that core during the measurement.

@@ -49,3 +49,15 @@ Three rules keep the lead from moving needlessly:
 - A lossy peer is missed by every member now and then. So it counts only if the leader has missed it four times as long as the other member has in the last 3 to 6 s.
 - One cell alone can move the lead only once in ten minutes, while the leader reaches half of the cells.
 - A leader that is over 90% busy waits 3 s longer. It may be dropping the answers itself, and its successor would inherit the load.
+
+## Details as of 0.6.0
+
+The manual gives what an operator needs. This is the fuller account.
+
+### A leader that is cut off from its work
+
+A leader can stay in touch with its followers and still lose the nodes that it serves: cells and brokers for the registry, and voice servers for a directory.
+When such a node has been silent for 700 ms, the leader asks the other members whom they reach, and passes the lead to one that is better placed. That takes about a second. A leader that is itself behind waits 3 s, and yields only to a member that has time to spare.
+
+If no member is better placed, the leader stays. A directory then takes no joins for the servers that it cannot reach. It keeps their listeners listed while a member or a bridge reaches those servers, and the API names the cell in `silent_cells`.
+A member of the registry that is cut off from the cells answers a grant with 503 `barrier_pending`, and the same request succeeds at another member.

@@ -72,3 +72,58 @@ Small nodes run without the optimising compiler, and so without its cipher intri
 | BoringSSL | 1.2 s | 2.9-3.2 s | 5.6%, 3.4% |
 
 We had hoped that it would also shorten the start, and it hardly did.
+
+## Details as of 0.6.0
+
+The manual gives what an operator needs. This is the fuller account.
+
+### Elections
+
+A follower treats its leader as lost when their connection breaks, or after 400 ms of silence. Once a majority has done so, the member with the longest log stands for election at once.
+If that fails, Ratis's own timers of 400 to 600 ms take over. A leader whose disk lags a majority's by 250 ms gives up the lead.
+
+### Old and empty disks
+
+After its wait at the start, a member votes only for a log at least as long as the longest that it heard of. That protects against old disks on a minority.
+
+Old disks on a majority are detected only for the registry. Brokers and directories keep the latest catalog version in `data/NODE/catalog-version`, and a registry that is behind a broker takes no write until you recover it.
+
+An empty directory starts only if the registry has never seen it at work, or its cell has since been removed. Nodes then ignore the cell's earlier directories.
+
+### How records are replaced
+
+`restore` and `recover` are refused while a member is seen to be running. They change no records themselves. They leave an *order* with one member, which carries it out when the members start:
+
+1. Once every member of the cluster file answers, that member drafts the new records.
+2. Each of the others moves its records to `set-aside`.
+3. The first does the same, takes the draft, and is elected.
+
+An interrupted step goes on at the next start. If any member has written since the order was given, the order is withdrawn, and `records status` says so.
+To take an order back yourself, delete the member's file `order` before you start it. A second order on one member replaces the first, and orders on two members are carried out in turn.
+When run as root, the commands give their files to the owner of the node's keys.
+
+**A replaced registry that comes back acknowledges no write from 2 s after the restore.** To acknowledge one, a member must hear from a broker whose catalog is no newer than its own, and after a restore every broker's is newer.
+After each start it must also hear that from half of the cells, though one silent cell never stops it. Until then writes get 503, with the names of the silent cells.
+`remove-cell` and `fence` do not wait for the cells, and `add-node` of a registry member waits for nobody.
+
+A replaced directory is ignored as soon as its new members are in the catalog and running.
+
+### Files
+
+A member's folder is `data/NODE/registry` or `data/NODE/directory`.
+
+| Path | Contents |
+|---|---|
+| `format` | `stagecast records 6`, the group's name and a checksum. An earlier format is relabelled. A later format or another group stops the node |
+| `cluster` | The public key of the cluster that last opened the folder. One of another cluster, or from before the last but one change of that key, stops the node, and `restore` and `recover` refuse it |
+| `ratis/ID/current/log_*` | The log, in Ratis's files of 512 KiB, with a CRC-32C on each entry |
+| `ratis/ID/current/raft-meta*` | Term, vote and members. Rebuilt if they are unreadable |
+| `ratis/ID/sm/snapshot.TERM_INDEX` | The last two snapshots |
+| `ratis/ID/level` | Written once a level is raised. A build without that level leaves the folder alone |
+| `ratis/ID/synced` | When the log was last written, and how far it was synced. It tells a power cut from damage, and shows a log that has lost its end |
+| `ratis/ID/uncompared`, `disputed`, `outvoted` | Present until the member agrees with a majority |
+| `damaged`, `refilling` | Present from finding damage, or from starting empty, until the member has caught up |
+| `order`, `draft/` | A restore or a recovery that is yet to be carried out |
+| `set-aside/` | Damaged and replaced data. Nothing reads or deletes it. To go back to a `before-*`, stop every member, put it in the place of `ratis/ID` on one, move that folder away on the others, and recover |
+
+A member takes a snapshot within a minute of any change, or sooner if its log grows quickly. It keeps its log back to the snapshot before.

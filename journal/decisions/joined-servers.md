@@ -34,3 +34,43 @@ The name is a digest of a secret that the process draws. That proves a renewal w
 - 200 servers that left at once took over 5 s to be withdrawn, and 36 calls timed out, because the leader let one drain at a time into its log. Forced drains are not judged, so they now pass together.
 - After a restore, a cell cut the servers that the backup lacked, and they joined again as drained, which closed their seats. Now each role keeps those that it hears for 30 s, and one that is serving is listed so at once.
 - Joined servers never vote as a bridge's seconds, since they may all leave at once.
+
+## Details as of 0.6.0
+
+The manual gives what an operator needs. This is the fuller account.
+
+### Take servers away
+
+Send a voice server SIGTERM, as `kill`, `systemctl stop` and Kubernetes do. You may stop many at once. This works for the servers of `cluster.toml` too, and while the registry is down.
+
+The server refuses newcomers, and asks its listeners to move. Each connects to its next server before it leaves this one, so it loses no frame. The servers that stay must have the CPU for their new listeners.
+Servers that leave together spread their moves over about 5 s. If the cell has no free seat after 10 s, those who are left go to another.
+The process exits with status 143 as soon as nobody depends on it, which usually takes a few seconds. **It never takes more than 25 s,** so let your supervisor wait 30 s before it kills.
+
+After 20 s the server cuts off whoever is left. That can be a listener for whom no cell has a seat, a stock WHEP player whose two servers are both leaving, or an encoder that comes in through it and, unlike the browser client, does not move. So point encoders at the servers of `cluster.toml`.
+
+### How many servers a cell should have
+
+Every voice server reports two metrics for its cell. Give your autoscaler `max by (cell) (stagecast_cell_joined_servers_wanted)`.
+
+| Metric | Meaning |
+|---|---|
+| `stagecast_cell_servers_wanted` | The voice servers that would leave the cell five eighths full, and at least three. A server that is short of CPU or bandwidth, or slow, counts as full |
+| `stagecast_cell_joined_servers_wanted` | How many of those must be joined servers, beside the running ones of `cluster.toml` |
+
+Act on a rise only once it has lasted 30 s, since a server is busy while it starts. The metrics follow the listeners who are there now. A final's audience arrives faster than machines start, so add its servers beforehand.
+
+### A joined server's identity
+
+A joined server keeps its identity in memory only, and gets a new one each time it starts. The other nodes accept that identity only while the registry lists the server.
+
+| When | What happens |
+|---|---|
+| It runs | It renews its identity every 5 s, at each member of the registry in turn, which needs no token. That also brings it the latest keys, `jwks.json`, `ca.pem` and `cluster.toml` that any member has. So copy files with their dates, as `rsync -a` does, and `touch` a file that you put back while a member is down |
+| It has stopped, or its cell's bridges have not heard it for 30 s | The registry forgets it. There is nothing to revoke, and the clients' URL does not change |
+| It was forgotten, but still runs | It joins again with whatever its token file holds by then, or exits if that token is no good |
+| The registry is down, or the whole cell is cut off | Nothing expires, so audio and failover go on. No new server can join |
+| The registry is restored from a backup, on any hosts | Servers that the backup lacks keep their listeners, and join again. One whose token has expired is shut out after 30 s, so give them a good token before you restore |
+| You run `stagecast cluster remove-node NAME` | It is shut out at once, and exits. Where `secrets/` is, the command also revokes it, and prints the new URL for clients |
+
+Clients trust an identity until their URL says that it is revoked. If a token or a running server may be in other hands, follow After a theft.

@@ -75,3 +75,15 @@ Six runs each with other collectors, four of them with the cache, all passed. Th
 
 With the archive, the JDK printed three lines of "error" on standard output, which would have broken every `--json`. And Ant's `<archives>` took nine minutes
 to copy Bouncy Castle's classes, where a whole build with `<zipfileset>` takes 14 s.
+
+## Details as of 0.6.0
+
+The manual gives what an operator needs. This is the fuller account.
+
+### Start caches
+
+Nodes and commands start sooner with *start caches*, two JVM class-data archives of about 70 MB each. `stagecast prepare` makes them in about 30 s on two cores, by running a small cluster on loopback.
+`install.sh` does that for you. If you build an image, run it there as the user who will run the nodes. A node that finds no cache starts without one, and makes it in the background.
+
+The caches are in `$STAGECAST_CACHE`, or else in `$XDG_CACHE_HOME/stagecast` or `~/.cache/stagecast`. The installed units use `/var/cache/stagecast`. A new build or JDK replaces them.
+`STAGECAST_CACHE=none` turns them off, as does naming a garbage collector in `$STAGECAST_JAVA_OPTS`.
