@@ -221,6 +221,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [One full cell, with shards and one queue for joins](measurements/full-cell-with-shards.md)
 - [The independent check of 0.4.0](measurements/independent-check.md)
 - [Inside the drill: its constants, and figures from past runs](measurements/inside-the-drill.md)
+- [Counters for debugging](measurements/counters-for-debugging.md)
 - [Where a failover's 200 ms go](measurements/margin-in-a-failover.md)
 - [An outside check of the promises, with shards and resumptions](measurements/outside-check-with-shards.md)
 - [The outside check's own faults](measurements/outside-check.md)

@@ -310,3 +310,18 @@ Each calls a voice node at random, as through a load balancer. A real drill has 
 - Their links have the drawn round trip, and no jitter, loss, stall, freeze or new address. Faults on a node's network leave its WebRTC port and its TCP alone.
 - Not judged for them: concealment, `stale_send_s`, and a deposed broker's frames, which they cannot tell apart.
 - WebSockets do not travel in trunks. A `webrtc` listener has one, and a `websocket` listener two. A `webrtc` listener that has lost its standby connects again, which counts in `bystanders_moved`.
+
+### The kinds of schedule
+
+| Kind of schedule | Faults | What is judged |
+|---|---|---|
+| The default | The audio's path loses one server, machine or cell at a time. Any or all of the registry and the directories fail | All violations, `gap_ms`, `gap_ms_with_no_control`, `rejoin_s` and `stale_send_s` |
+| `--harsh` | A dozen overlapping faults, or partitions with a hand-off inside each. Speakers fail, clients freeze, and links lose up to 15% | Only durability, order, age and fencing: promises P1, P2, P3 and P5 |
+| `--failover` | Up to six voice servers or machines fail in a row. Listeners are up to 200 ms away or on phones, and some cells are sold out | Violations, evictions and each kind of gap. With no fault, also `standby_share`. With one, also `settled_gap_ms` and `settled_frames_lost` |
+| `--sources` | A stage, a backup encoder, a browser's two ways, twins or `speak --rtp`, on three hosts. One host at a time is killed, paused, cut off (also one way), slow or lossy | That no voice is missing for over 500 ms, that nothing is played twice, and `air` after each fault. It has no scenario file, so replay a seed with `--from` |
+| `--stages` | Up to twelve voices that are heard as tracks, with those same faults. Calls keep changing the stage, and some race | For each voice: order, age, gain, that it is never missing for over 500 ms, and that it is not heard once it is off |
+| `--recordings` | Short recorded shows with those sources, or with two apps that take turns. Each has one such fault, or loses a broker or a bridge | That each file has what was heard, once and in its place, and lists a gap only where speech is lacking |
+| `--caps` | A capped room for which twice as many wait as it seats. Ten overlapping kills, pauses, cuts, drains and assignments, while listeners drop out, leave and vanish | That no frame is played by more than the cap, and that the room is full again at the end |
+| `--upgrades` | The base build rolls forward, back and forward on two cells, and the level is raised. Between restarts, single nodes fail | All violations and `gap_ms` for apps, browsers and a stage, and that a recording is whole |
+
+The first two kinds have 2 to 4 cells in 1 to 3 regions, wrong wall clocks, and a floor that keeps changing hands. A `--failover` schedule has 1 or 2 cells on 2 to 6 machines.
