@@ -1,7 +1,6 @@
 package com.stagecast.relay.clib.core;
 
 import com.stagecast.relay.player.sound.Encoder;
-import com.stagecast.relay.sdk.live.LiveClock;
 import com.stagecast.relay.player.sound.Loudness;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
@@ -14,6 +13,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerState;
+import com.stagecast.relay.sdk.live.LiveClock;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
@@ -64,7 +64,8 @@ final class Speaking implements Stay, SpeakerEvents {
         if (captureNs > nowNs + Timing.MAX_AGE_NS) {
             throw new IllegalArgumentException("capture_ns lies in the future: it must be on stagecast_now_ns");
         }
-        encodeAndSend(List.of(new LiveClock.Dated<>(sound, Math.min(nowNs, Math.max(captureNs, nowNs - LiveClock.LATE_NS)))));
+        encodeAndSend(List.of(new LiveClock.Dated<>(
+                sound, Math.min(nowNs, Math.max(captureNs, nowNs - LiveClock.LATE_NS)))));
     }
 
     private void encodeAndSend(List<LiveClock.Dated<byte[]>> due) {

@@ -59,7 +59,7 @@ class StallWatchTest {
         long stolenMs = 0;
         for (int i = 0; i < stolenOf800Ms.length; i++) {
             stolenMs += stolenOf800Ms[i];
-            watch.onCoreTimes(i * 100 * MS, new CoreTimes(800L * i - stolenMs, 0, 0, stolenMs));
+            watch.onCoreTimes(i * 100L * MS, new CoreTimes(800L * i - stolenMs, 0, 0, stolenMs));
         }
         return watch.stalls();
     }
