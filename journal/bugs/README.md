@@ -572,6 +572,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A cut-off mixer's stray frames spoilt a stage's file](storage/stray-frames-of-a-mixer.md)
 - [A file that lacked heard words was called whole](storage/whole-on-one-lane.md)
 - [A file was often called not whole after one fault](storage/not-whole-after-one-fault.md)
+- [Two ways in which a `whole` file lacked frames that were heard](storage/whole-without-the-end-of-a-phrase.md)
 - [A file was called whole without last words that only the other lane had carried](storage/last-words-on-the-other-lane.md)
 - [Speech after an outage of both lanes lay 400 ms early](storage/misplaced-after-an-outage.md)
 - [Ratis logged `available = -4` in an election](storage/ratis-logs-a-negative-count.md)

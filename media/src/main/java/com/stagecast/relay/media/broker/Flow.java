@@ -231,13 +231,12 @@ final class Flow {
         return true;
     }
 
-    /** The hub files a checkpoint at each step of the sequence, and a recording has a run for each take. */
+    /** The hub files a checkpoint at each step of the sequence, and a recording has a run for each take, which no frame may overtake. */
     private boolean isRoutine(FrameBuffer frame, long nowNs) {
-
         return frame.grant() == grant
                 && frame.sequence() / Checkpoint.STEP == admitted.highest() / Checkpoint.STEP
                 && !frame.isTooOld(nowNs)
-                && (recorded == null || !frame.startsTake());
+                && (recorded == null || (!frame.startsTake() && frame.sequence() <= admitted.highest() + 1));
     }
 
     private void onAdmitted(FrameBuffer frame) {

@@ -64,7 +64,7 @@ public final class Runs {
 
     private Growing grow(long grant, long first, long last, boolean startsTake, long fromNs, long toNs, long stamp) {
         Growing run = find(grant, first);
-        if (run == null || (startsTake && first > run.last + 1)) {
+        if (run == null || (startsTake && first > run.last)) {
             if (runs.size() == MOST) {
                 forgetUpTo(runs.stream().mapToLong(each -> each.stamp).min().orElseThrow());
             }

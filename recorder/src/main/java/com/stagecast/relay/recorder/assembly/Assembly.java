@@ -202,7 +202,7 @@ public final class Assembly {
             stages.writeBefore(frame.grant());
             write(frame, ageNs, track, ogg);
         });
-        Takeovers takeovers = new Takeovers(straysOf(0), frame -> {
+        Takeovers takeovers = new Takeovers(straysOf(0), gaps, frame -> {
             if (kindOf(frame) == Takeovers.Kind.MIX) { // a mixer's timeline leaves out no pause
                 pauses.flush();
                 writeMix(frame, track, ogg);

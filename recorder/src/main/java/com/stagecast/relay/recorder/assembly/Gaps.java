@@ -86,7 +86,7 @@ final class Gaps {
 
     /** Each source's frames come in their order. */
     void onFrame(Frame frame) {
-        Source source = sources.computeIfAbsent(Run.sourceOf(frame.grant(), frame.sequence()), Source::new);
+        Source source = sourceOf(frame);
         long atMs = timeOf(frame.captureNs());
         if (source.held.isEmpty() || source.held.getLast().last + 1 != frame.sequence()) {
             source.held.add(new Held(frame, atMs));
@@ -100,6 +100,15 @@ final class Gaps {
     /** The frame is not Opus, so the file lacks it. */
     void onUnusable(long captureNs, int durationUs) {
         unusable.add(new RecordingIndex.Hole(timeOf(captureNs), timeOf(captureNs) + durationUs / 1000, 1));
+    }
+
+    /** Whether neither frame's source is a backup of the other's. */
+    boolean areOfTwoApplications(Frame one, Frame other) {
+        return sourceOf(one).isApplication && sourceOf(other).isApplication;
+    }
+
+    private Source sourceOf(Frame frame) {
+        return sources.computeIfAbsent(Run.sourceOf(frame.grant(), frame.sequence()), Source::new);
     }
 
     List<RecordingIndex.Hole> holes() {
@@ -187,17 +196,22 @@ final class Gaps {
                 .toList();
     }
 
-    /** The numbers jump at the start of a take, so only a run that ends before one shows that anything is lost there. */
+    /**
+     * The numbers may jump at the start of a take, and a broker that misses that start reports one run across it. Such a run is believed,
+     * unless two others show the jump.
+     */
     private RecordingIndex.@Nullable Hole reportedBetween(Source source, @Nullable Held before, @Nullable Held after) {
         long first = before == null ? 0 : before.last + 1;
         long end = after == null ? Long.MAX_VALUE : after.first;
+        boolean isJump = after != null
+                && after.startsTake
+                && source.reported.stream().anyMatch(run -> run.last() + 1 == first)
+                && source.reported.stream().anyMatch(run -> run.first() == end);
         Spans numbers = new Spans();
         long fromMs = Long.MAX_VALUE;
         long toMs = Long.MIN_VALUE;
         for (Run run : source.reported) {
-            if (run.first() < end
-                    && run.last() >= first
-                    && (run.last() < end || after == null || !after.startsTake || run.first() >= first)) {
+            if (run.first() < end && run.last() >= first && (run.last() < end || !isJump || run.first() >= first)) {
                 numbers.add(Math.max(run.first(), first), Math.min(run.last() + 1, end));
                 fromMs = Math.min(fromMs, before != null && run.first() < first ? before.toMs : timeOf(run.fromNs()));
                 toMs = Math.max(toMs, after != null && run.last() >= end ? after.fromMs : timeOf(run.toNs()));

@@ -51,8 +51,8 @@ final class Survey {
 
     private final List<Noted<AirReport>> ofWitnesses = new ArrayList<>();
 
-    /** By their first frames. */
-    private final Map<Mark, Noted<Run>> runs = new TreeMap<>(Pieces.IN_ORDER);
+    /** By their first frames. Lanes are kept apart, since a broker that misses the start of a take joins it to the one before. */
+    private final Map<Lane, Map<Mark, Noted<Run>>> runs = new EnumMap<>(Lane.class);
 
     /** When each tape dates the points at which reports start. */
     private final Map<Long, Map<Start, Long>> datesByTape = new LinkedHashMap<>();
@@ -145,6 +145,7 @@ final class Survey {
 
     List<Run> runs() {
         return runs.values().stream()
+                .flatMap(ofLane -> ofLane.values().stream())
                 .map(run -> run.value.shifted(stepNs(run.tape)))
                 .toList();
     }
@@ -256,7 +257,8 @@ final class Survey {
 
     private void addRuns(AirReport report, long tape) {
         for (Run run : report.runs()) {
-            runs.merge(new Mark(run.grant(), run.first()), new Noted<>(run, tape), Survey::longer);
+            runs.computeIfAbsent(report.lane(), _ -> new TreeMap<>(Pieces.IN_ORDER))
+                    .merge(new Mark(run.grant(), run.first()), new Noted<>(run, tape), Survey::longer);
             reported.computeIfAbsent(run.grant(), _ -> new Spans()).add(run.first(), run.last() + 1);
         }
     }

@@ -29,6 +29,7 @@ final class Takeovers {
 
     private final Sink sink;
     private final Strays strays;
+    private final Gaps gaps;
     /** The newest frames, in the order of time. */
     private final Deque<Item> held = new ArrayDeque<>();
     /** The newest source's frames, until it has got past those that are held. */
@@ -65,7 +66,8 @@ final class Takeovers {
         }
     }
 
-    Takeovers(Strays strays, Sink sink) {
+    Takeovers(Strays strays, Gaps gaps, Sink sink) {
+        this.gaps = gaps;
         this.strays = strays;
         this.sink = sink;
     }
@@ -157,10 +159,17 @@ final class Takeovers {
         overlapping.clear();
     }
 
-    /** A source may begin with a backlog. Listeners leave out what they have heard of that, and so does the file, if the dates prove it. */
+    /**
+     * A source may begin with a backlog. Listeners leave out what they have heard of that, and so does the file, if the dates prove it. Two
+     * applications are two microphones, so neither repeats the other.
+     */
     private void dropSureRepeats() {
-        Spans any = timesOf(held.stream());
-        Spans sound = timesOf(held.stream().filter(item -> !item.isSilent()));
+        List<Item> alike = held.stream()
+                .filter(item ->
+                        overlapping.isEmpty() || !gaps.areOfTwoApplications(item.frame, overlapping.getFirst().frame))
+                .toList();
+        Spans any = timesOf(alike.stream());
+        Spans sound = timesOf(alike.stream().filter(item -> !item.isSilent()));
         overlapping.removeIf(item -> {
             Spans taken = item.isSilent() ? any : sound;
             long doubtNs = Math.max(0, originNs + 1000 * item.frame.mediaUs() - item.frame.captureNs());

@@ -50,7 +50,7 @@ final class VoiceReader implements PacketSink {
         this.gaps = gaps;
         this.contents = contents;
         timeline = new Timeline(recording, survey::stepNs);
-        takeovers = new Takeovers(strays, frame -> pauses.add(frame, timeline.takeAgeNs(frame)));
+        takeovers = new Takeovers(strays, gaps, frame -> pauses.add(frame, timeline.takeAgeNs(frame)));
         unread = new ArrayDeque<>(voice.lowestByPiece.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue())
                 .toList());

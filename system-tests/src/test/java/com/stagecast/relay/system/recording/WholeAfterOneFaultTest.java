@@ -14,6 +14,8 @@ import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.media.broker.Broker;
+import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.KnownIssue;
 import java.io.IOException;
@@ -93,6 +95,38 @@ class WholeAfterOneFaultTest {
     @KnownIssue("whole:")
     void alsoIfABrokerAndABridgeDieWhileTheHolderIsAway() throws IOException {
         theFileIsWhole(3, Fault.BROKER_AND_BRIDGE_DIE, Sequel.HOLDER_IS_AWAY);
+    }
+
+    /** Only lane a has the frames from before broker b hears of the start, and they are from before its answer. */
+    @Test
+    @KnownIssue("whole:")
+    void orIfARecordingStartsInMidSpeechWithoutOneLane() throws IOException {
+        Taping taping = new Taping(1, 2, Scale.of(3, 2, 100));
+        SimCluster cluster = taping.cluster;
+        cluster.ok(new Write.CreateRoom(ROOM));
+        Taping.Caster ann = taping.giveFloor(ROOM, "ann");
+        List<Address> bridgesA = cluster.nodes(Role.BRIDGE).stream()
+                .map(SimNode::node)
+                .filter(bridge -> bridge.lane() == Lane.A)
+                .map(bridge -> bridge.addressOf(Role.BRIDGE))
+                .toList();
+        List<Address> recorders = taping.recorders.stream()
+                .map(node -> node.addressOf(Role.RECORDER))
+                .toList();
+        Address brokerB = cluster.node("broker-b1").node().addressOf(Role.BROKER);
+        cluster.world().setNetwork((from, to, _, arrive) -> {
+            if (!bridgesA.contains(from) || !recorders.contains(to)) {
+                arrive.accept(to.equals(brokerB) && !from.equals(ann.device.address()) ? 50 * MS : MS / 10);
+            }
+        });
+        taping.run(3 * SECOND);
+        cluster.ok(new Write.StartRecording(ROOM));
+        taping.run(3 * SECOND);
+        taping.end(ann);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().whole()).as("whole: %s", taping.indexOf(info)).isTrue();
     }
 
     /** A node that is told to stop says what it has aired. Each broker here shares its host with a bridge, and the holder is away. */

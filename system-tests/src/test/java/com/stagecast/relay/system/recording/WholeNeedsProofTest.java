@@ -25,6 +25,7 @@ import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,70 @@ class WholeNeedsProofTest {
         assertThat(taping.await(State.FINISHED).file().missingFrames())
                 .isGreaterThanOrEqualTo(taping.cluster.node("broker-a1").counter("frames_admitted_total") - saidBefore)
                 .isGreaterThan(25);
+    }
+
+    enum TakeStart {
+        REACHES_BOTH_BROKERS,
+        REACHES_ONE,
+        WAS_FIRST_SENT_WITH_AN_OLD_DATE
+    }
+
+    /** An RTP encoder does that after a pause. */
+    @ParameterizedTest
+    @EnumSource
+    void lastWordsAreCountedThoughTheNextTakeGoesOnWithTheNextNumber(TakeStart start) throws IOException {
+        Taping.Caster ann = taping.open();
+        Address brokerB = taping.cluster.node("broker-b1").node().addressOf(Role.BROKER);
+        taping.run(4 * SECOND);
+        cut((_, to) -> isRecorder(to));
+        taping.run(SECOND);
+        ann.talking = false;
+        taping.run(SECOND);
+        cut((_, _) -> false);
+        taping.run(2 * SECOND);
+        cut((from, to) -> start == TakeStart.REACHES_ONE && from.equals(ann.device.address()) && to.equals(brokerB));
+        if (start == TakeStart.WAS_FIRST_SENT_WITH_AN_OLD_DATE) {
+            byte[] opus = {(byte) 0xf8, 1, 2, 3};
+            List<Frame> stale = new ArrayList<>();
+            ann.device.post(() -> stale.add(ann.machine.send(opus, 20_000, ann.device.nowNs() - 3 * SECOND)));
+            taping.run(300 * MS);
+            ann.device.post(() -> {
+                Frame same = stale.getFirst();
+                ann.machine.startTake();
+                ann.machine.send(
+                        same.sequence() - ann.machine.base(), same.mediaUs(), opus, 20_000, ann.device.nowNs());
+            });
+        } else {
+            ann.device.post(ann.machine::startTake);
+        }
+        ann.talking = true;
+        taping.run(600 * MS);
+        cut((_, _) -> false);
+        taping.run(2 * SECOND);
+        taping.end(ann);
+
+        RecordingInfo info = taping.await(State.FINISHED);
+
+        assertThat(info.file().missingFrames())
+                .isEqualTo(taping.sent.size() - taping.captures(info).size())
+                .isGreaterThan(25);
+    }
+
+    /** The first device is aired in one lane until it learns of the second, which listeners hear at once. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 7, 50, 90})
+    void aSecondDevicesFirstWordsAreKeptThoughTheFirstTalksOn(long laterMs) throws IOException {
+        Taping.Caster ann = taping.open();
+        Set<Long> heard = listen();
+        taping.run(4 * SECOND + laterMs * MS + MS);
+        Taping.Caster again = taping.new Caster(ROOM, "ann");
+        Address brokerB = taping.cluster.node("broker-b1").node().addressOf(Role.BROKER);
+        cut((from, to) -> from.equals(again.device.address()) && to.equals(brokerB));
+        taping.run(4 * SECOND);
+        ann.talking = false;
+        taping.end(again);
+
+        assertThat(taping.captures(taping.await(State.FINISHED))).containsAll(heard);
     }
 
     enum Bridge {
