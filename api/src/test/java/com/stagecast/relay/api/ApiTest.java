@@ -353,6 +353,7 @@ class ApiTest {
         for (Endpoint endpoint : Endpoints.ALL) {
             Map<String, Object> fields = new HashMap<>(required);
             fields.put("voices", List.of(Map.of("participant", "x")));
+            fields.put("level", 1);
             fields.keySet().retainAll(endpoint.fields().keySet());
             // A cell, a node or a webhook that shares the room's name is no more the token's than any other.
             String target = endpoint.path()
