@@ -1,6 +1,6 @@
 # A third review of the tests that were changed for 0.6.0
 
-This model-run review wrote none of the changes. It read every change to an existing test, scenario, rule of the judge, model, mutant and promise from f884002d to c481a26c, and so goes on from [the second](second-review-of-changed-tests-for-0.6.0.md).
+This model-run review wrote none of the changes. It read every change to an existing test, scenario, rule of the judge, model, mutant and promise from f884002d to b4c9a36b, and so goes on from [the second](second-review-of-changed-tests-for-0.6.0.md).
 It ran simulations where it says so. It ran no browser, no real cluster, no ffmpeg and no mutant. Its own changes, marked in bold, have had no second reader.
 
 | Change | Verdict | Does the reason hold? |
@@ -19,6 +19,8 @@ It ran simulations where it says so. It ran no browser, no real cluster, no ffmp
 | `MixLimitsTest` adds listeners before it counts mixers | As strict | Yes. A recording no longer needs a live mix |
 | `FileJudge` lets a stage's file run on for up to a broker's lease, and any file until its stop is answered | Looser | Yes. Without the first, 1 of 200 seeds fails by 179 ms, with a broker dead as the room ends |
 | `FileJudge` follows each voice, and judges late starts and speech after a stop. Each seed has two more shows, with several faults and no check of timing | Stricter | Yes. But seed 2 fails, which no test or page said. Its author blames the judge, and we did not check that. **It is now a known issue** |
+| `FileJudge` finds a voice of a live mix up to 400 ms later in the file | Looser | Yes. A mix is dated by its oldest voice. Listeners who take tracks still hold the file to 60 ms |
+| A recording that starts in mid-speech with a lane down can be called not whole | A new known issue | It has a test that is expected to fail, and errs on the safe side |
 | The rehearsal looks for an absent voice, where it compared each packet's hash | Looser | Forced: the file is no longer the live mix. An absence of up to 100 ms passes |
 | `PiecesTest` pins format 3 in place of 2 | As strict | Yes. `OldReleaseTest` now opens pieces that 0.5.0 wrote |
 | Ten marks of known issues went: four in recordings' time and counts, three in `RtpStreamTest`, and one each in `RecordedStageTest`, `LanesApartTest` and `pulse.test.ts` | Stricter | Yes. No assertion was eased. `pulse.test.ts` now tests beacons as padding, with the opposite case too. What is left of the far phone's issue has no test |
@@ -33,8 +35,9 @@ It ran simulations where it says so. It ran no browser, no real cluster, no ffmp
 | The promises assume that a recording's own recorders do not lie | Looser in words | Yes. It was [never kept](../bugs/storage/recorder-that-lies.md). P11 now also says when a file is whole |
 | `fuzz --moves` judges only safety | New | Yes, but no fuzzing bounds the gaps of a room that moves |
 | Simulated browsers' connections and packets cost time, and their thread stalls | Stricter | Yes |
-| `night.toml` gives every broker's host 8 cores, where most had 3 | Easier | It is the rig's layout, and no limit. Figures from before and after do not compare |
+| `night.toml` gives most brokers' hosts 6 cores, where they had 3, and has 86 listeners' hosts, where it had 96 | Both | It is the rig's layout, and no limit. Figures from before and after do not compare |
 | `conversation.test.ts` under load has a cluster of its own and 30 s to warm up | Easier | Only with `OTHER_STAGES`. CI's form is as before |
 | Mutants were refitted | As strict, by reading | Yes. `recording-ignores-first-words` and `recording-ignores-last-words` now break the mechanisms that replaced theirs |
+| The manual was shortened | As strict, where we read it | No promise or assumption of `promises.md` changed. `limits.md` no longer states many inner limits, and no number changed. Other pages were only searched for promises, or not read |
 | `LateServerTest` | Unchanged | |
-| Other tests follow new constructors, or share helpers | As strict | Yes |
+| Other tests follow new constructors or fields, or share helpers | As strict | Yes |
