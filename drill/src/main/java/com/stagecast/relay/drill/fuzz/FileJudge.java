@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -49,6 +50,9 @@ final class FileJudge {
     /** The same in a stage's live mix, which is dated by its oldest voice. So any other was said up to a frame's life later. */
     private final List<NavigableSet<Long>> heardMixed = List.of(new TreeSet<>(), new TreeSet<>());
 
+    /** When each hand-off was answered, by when it was called. */
+    private final NavigableMap<Long, Long> handOffsMs = new TreeMap<>();
+
     private final List<String> violations = new ArrayList<>();
     private long deliveries;
 
@@ -57,7 +61,7 @@ final class FileJudge {
 
     private long stopCalledMs = Long.MAX_VALUE;
     private long stopAnsweredMs = Long.MAX_VALUE;
-    /** On a slow link a successor begins before the holder has stopped. Listeners hear them in turn, and so does the file. */
+    /** On a slow link a successor begins before the holder has stopped. The file has them in turn, and listeners may too. */
     private long overlapMs;
     /** The most frames that one listener has heard twice in that way. */
     private long repeats;
@@ -123,6 +127,10 @@ final class FileJudge {
 
     void onStartAnswered(long atMs) {
         startAnsweredMs = atMs;
+    }
+
+    void onHandOff(long calledMs, long answeredMs) {
+        handOffsMs.put(calledMs, answeredMs);
     }
 
     void onStopCalled(long atMs) {
@@ -249,19 +257,36 @@ final class FileJudge {
         Script.Reading reading = script.newReading();
         OpusReader file = new OpusReader(new ByteArrayInputStream(audio));
         int misplaced = 0;
+        int overlapping = 0;
+        long[] latestMs = new long[2];
         for (OpusReader.Packet packet = file.next(); packet != null; packet = file.next()) {
             if (packet.bytes().length > LONGEST_FILLING_BYTES) {
                 long placeMs = startMs + packet.startUs() / 1000;
                 long saidMs = saidAtMs(packet.bytes(), placeMs);
                 misplaced += places.getFirst().ceilingKey(saidMs) == null ? 0 : 1;
+                if (holder == Sources.Holder.APP) {
+                    int speaker = Script.Counting.speakerOf(packet.bytes());
+                    long otherMs = latestMs[1 - speaker];
+                    if (saidMs > latestMs[speaker] && saidMs <= otherMs && areInOneHandOff(saidMs, otherMs)) {
+                        overlapping++;
+                        overlapMs = Math.max(overlapMs, otherMs + FRAME_MS - saidMs);
+                    }
+                    latestMs[speaker] = Math.max(latestMs[speaker], saidMs);
+                }
                 Frame frame = new Frame(1, 1, false, 0, packet.durationUs(), 0, Lane.A, 0, packet.bytes());
                 reading.of(frame).voices().forEach(voice -> places.get(voice).put(saidMs, placeMs));
             }
         }
-        if (hadOneFault && misplaced > repeats) {
+        if (hadOneFault && misplaced > Math.max(repeats, overlapping)) {
             violations.add(misplaced + " packets are there twice or out of order");
         }
         return places;
+    }
+
+    /** Only between its call and its answer can both speakers have been on air. */
+    private boolean areInOneHandOff(long fromMs, long toMs) {
+        Map.Entry<Long, Long> handOff = handOffsMs.floorEntry(fromMs + FRAME_MS);
+        return handOff != null && toMs <= handOff.getValue();
     }
 
     /** A mix does not tell its time, so it is known only by its date or its place. */

@@ -93,7 +93,9 @@ public final class RandomRecordings {
             } else if (dice.chance(0.3)) {
                 cluster.ok(new Write.RevokeFloor(room));
             } else {
+                long calledMs = nowMs();
                 cluster.ok(new Write.GrantFloor(room, Sources.name(i % 2)));
+                judge.onHandOff(calledMs, nowMs());
                 handoffs++;
             }
         }

@@ -27,8 +27,12 @@ interface Script {
     /** The voices in a frame, and when that was said, on any one clock. */
     record Heard(List<Integer> voices, long atUs) {}
 
-    /** One voice, whose packets are their numbers. */
+    /** One voice at a time, whose packets are their numbers, and say whose they are. */
     final class Counting implements Script {
+        static int speakerOf(byte[] packet) {
+            return packet[1 + Long.BYTES];
+        }
+
         @Override
         public int voices() {
             return 1;
@@ -39,6 +43,7 @@ interface Script {
             return ByteBuffer.allocate(40)
                     .put(Encoder.silence()[0])
                     .putLong(count)
+                    .put((byte) voice)
                     .array();
         }
 

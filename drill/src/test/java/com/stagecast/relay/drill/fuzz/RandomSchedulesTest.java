@@ -136,12 +136,18 @@ class RandomSchedulesTest {
         assertHeld(RandomRecordings.run(seed));
     }
 
-    /** The judge allows only the overlap that a listener has seen at a take's first frame, and here none has. */
+    /** Listeners skip the successor's first words, and the file has them. */
     @Test
     @Slow
-    @KnownIssue("twice or out of order")
     void alsoIfTwoSpeakersOverlapAtASlowHandOff() {
         assertHeld(RandomRecordings.run(2));
+    }
+
+    @Test
+    @Slow
+    @KnownIssue("ms after the show")
+    void alsoIfOneRecordersFramesComeByASlowLink() {
+        assertHeld(RandomRecordings.run(358));
     }
 
     @Test

@@ -10,7 +10,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +41,9 @@ final class Timeline {
     private final List<Tape> placed = new ArrayList<>();
 
     private final NavigableMap<Mark, Copy> waiting = new TreeMap<>(Pieces.IN_ORDER);
-    private final NavigableMap<Mark, Long> agesMs = new TreeMap<>(Pieces.IN_ORDER);
+    /** The least that each tape has noted for a frame. */
+    private final Map<Mark, Map<Tape, Long>> agesMs = new HashMap<>();
+
     private long latestNs;
 
     private record Copy(Frame frame, Tape tape) {
@@ -101,7 +105,8 @@ final class Timeline {
 
                 case Note.Stop(long stoppedAtMs, long atMs) ->
                     tape.stopMs = stoppedAtMs == recording.stoppedAtMs() ? atMs : 0;
-                case Note.Age(Mark mark, long ms) -> agesMs.merge(mark, ms, Math::min);
+                case Note.Age(Mark mark, long ms) ->
+                    agesMs.computeIfAbsent(mark, _ -> new HashMap<>()).merge(tape, ms, Math::min);
                 default -> {}
             }
         }
@@ -118,16 +123,16 @@ final class Timeline {
         return frames;
     }
 
-    /** By how much a frame's date may be too early. */
+    /** By how much a frame's date may be too early. The worst tape counts, since the others may have been shifted to fit its dates. */
     long doubtNs(Frame frame) {
-        return Math.min(
-                agesMs.getOrDefault(Mark.of(frame), Timing.MAX_AGE_NS / Timing.MS) * Timing.MS, Timing.MAX_AGE_NS);
+        Map<Tape, Long> ms = agesMs.get(Mark.of(frame));
+        return ms == null ? Timing.MAX_AGE_NS : Math.min(Collections.max(ms.values()) * Timing.MS, Timing.MAX_AGE_NS);
     }
 
-    /** Removes the frame's {@link Note.Age}, and returns 0 if it has none. */
+    /** Removes the frame's {@link Note.Age}s and returns the least, or 0 if it has none. */
     long takeAgeNs(Frame frame) {
-        Long ms = agesMs.remove(Mark.of(frame));
-        return ms == null ? 0 : ms * Timing.MS;
+        Map<Tape, Long> ms = agesMs.remove(Mark.of(frame));
+        return ms == null ? 0 : Collections.min(ms.values()) * Timing.MS;
     }
 
     /** When the recording stopped. A slow link makes a tape date that a little late, and a tape that slept through it is far too early. */
