@@ -53,6 +53,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A listener whose `onFrame` kept the audio's pace lost its seat every 7 s](browsers/paced-reader-loses-seat.md)
 - [A removed WHEP player heard on from its standby](browsers/removed-player-hears-its-standby.md)
 - [A replaced WHEP player heard on after its participant's removal](browsers/removed-player-lingers.md)
+- [A WebRTC listener is silent for 400 ms as it leaves its standby](browsers/silent-changeover-after-a-hand-off.md)
 - [A server with a stalled shard took its WHEP players back](browsers/stalled-shard-takes-players-back.md)
 - [A stalled WebSocket was not told its end, or its receipt](browsers/stalled-socket-loses-its-end.md)
 - [A WHEP standby started a clock of its own](browsers/standby-starts-its-own-clock.md)
@@ -525,6 +526,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 
 ## Raft and storage
 
+- [A whole file lacked three frames that were taken for repeats](storage/first-words-taken-for-repeats.md)
 - [A follower acknowledged an entry that it had not synced](storage/acknowledged-before-sync.md)
 - [A faulty recorder could stop the whole registry](storage/recorder-that-lies.md)
 - [A group whose disk had been full never elected a leader again](storage/candidate-on-a-full-disk.md)

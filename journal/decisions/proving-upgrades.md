@@ -21,7 +21,7 @@ One seed is 280 s of show and takes about 75 s of a core. Comparing fingerprints
 Two things were wrong in the first schedule:
 
 - The judge knew of no fault, and so took one late listing after a directory's restart for a half join. The show now has one declared fault, after which a listing has its usual 10 s.
-- Voice servers were killed undrained 2.25 s after the last had come back, and 1 seed in 4 had a gap of about 650 ms, only since browsers had been added. The likely cause is a listener that had no new standby yet; it was not traced. The schedule now waits the 3 s that the other schedules do. `cluster status` does not show whether listeners have their standbys back.
+- Voice servers were killed undrained 2.25 s after the last had come back, and 1 seed in 4 had a gap of about 650 ms, only since browsers had been added. The first guess was a listener that had no new standby yet. A gap of that length was later traced to [a WebRTC listener's changeover](../bugs/browsers/silent-changeover-after-a-hand-off.md), which no wait prevents. The schedule now waits the 3 s that the other schedules do. `cluster status` does not show whether listeners have their standbys back.
 
 ## Frozen bytes
 

@@ -7,6 +7,7 @@ import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.play.Player;
 import com.stagecast.relay.drill.rig.sim.SimRig;
 import com.stagecast.relay.drill.scenario.Scenario;
+import com.stagecast.relay.testing.KnownIssue;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,6 +70,17 @@ class StalledServersTest {
 
         assertThat(report.problems()).isEmpty();
         assertThat(report.counters().get("voice.whep_asked_to_move_total")).isPositive();
+    }
+
+    @Test
+    @KnownIssue("gap_ms is 4")
+    void andTheirMoveIsUnheardEvenIfTheFloorHasChangedSince() {
+        String twoSpeakers =
+                CELL.replace("gap_ms = 500", "gap_ms = 250").replace("talk = \"caster\"", "speakers = 2\nturn_s = 100");
+
+        assertThat(play(twoSpeakers + fault("crash", 4, 15) + "handoff_after_ms = 100")
+                        .problems())
+                .isEmpty();
     }
 
     private static String fault(String what, double atS, double forS) {
