@@ -71,3 +71,7 @@ Two things were left.
 
 - **The rejoin collapsed, for apps too:** 119,256 had not heard after 13 s. [Browsers' TLS starved the joins](../decisions/hellos-behind-joins.md).
 - **A few gaps lasted 4 to 11 s after a fault, and one 37 s with none.** The slowest 1% of the 4,575 gaps after the machine's loss began at 0.8 s. Their lengths fit WebRTC listeners whose socket lived while their packets were refused or missing. The client notices that by its statuses' count of packets, and the drill's model did not, which it now does. Why the packets failed was not traced. One lead is a standby that leaps after a failed hand-back, of which there were 4,849, and dies before its owner has heard of that.
+
+## The third run
+
+Does holding TLS hellos back end the rejoin's collapse? The simulation has no TLS, so only the cell can say.

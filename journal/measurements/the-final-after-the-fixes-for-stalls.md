@@ -44,7 +44,7 @@ From capture to play in the speaker's region, a frame typically took 61 ms, and 
 
 The voice servers took 196 cores, against a target of 170 and a limit of 113. Their threads waited for a core as long as they ran.
 
-| One run each, with no excuse in these counts but the first | This run | The last | 0.5.0 |
+| One run each | This run | The last | 0.5.0 |
 |---|---|---|---|
 | Frames delivered | 99.78% | 98.3% | 98.1% |
 | Frames thinned | 14 million, and 12 million of standbys' | 105 million, with standbys' | 15 million |
