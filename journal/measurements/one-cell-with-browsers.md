@@ -75,3 +75,5 @@ Two things were left.
 ## The third run
 
 Does holding TLS hellos back end the rejoin's collapse? The simulation has no TLS, so only the cell can say.
+
+**It gave no answer.** The run was started with too little of the clusters' budget left, and had to be ended just before its hosts had sent their records. It cost 34 core-hours.
