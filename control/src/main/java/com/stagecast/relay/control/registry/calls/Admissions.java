@@ -11,7 +11,9 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -27,11 +29,16 @@ public final class Admissions {
     /** A main room's hand-off waits in the socket about five times. */
     private static final long LONGEST_LAG_NS = 20 * Timing.MS;
 
+    private final Env env;
     private final Catalog catalog;
     private final Spread spread;
     private final Share main;
     private final Share standard;
     private final Queue<Applied> applied = new ArrayDeque<>();
+
+    /** When each recent call began, by its nonce. A far member offers a call again until the log reaches it, which can be after it is finished here. */
+    private final SequencedMap<Long, Long> begunNs = new LinkedHashMap<>();
+
     private long knownToCells;
 
     private record Share(InFlight inFlight, Intake intake) {
@@ -49,6 +56,7 @@ public final class Admissions {
     private record Applied(long nonce, InFlight inFlight, long version) {}
 
     public Admissions(Env env, Mesh mesh, Spread spread) {
+        this.env = env;
         catalog = mesh.catalog();
         this.spread = spread;
         main = Share.of(env, () -> true);
@@ -72,11 +80,12 @@ public final class Admissions {
     /** Runs one of the two, now or later. A copy of a call that has begun adds no load, and may stand for one that was lost. */
     public void admit(Command.Call call, Runnable begin, Runnable refuse) {
         Share share = hasPriority(catalog, call.write()) ? main : standard;
-        if (share.inFlight().has(call.nonce())) {
+        if (begunNs.containsKey(call.nonce())) {
             begin.run();
             return;
         }
         Runnable counted = () -> {
+            begunNs.put(call.nonce(), env.nowNs());
             share.inFlight().onBegun(call.nonce());
             begin.run();
         };
@@ -112,6 +121,9 @@ public final class Admissions {
     }
 
     public long onTick(long nowNs) {
+        while (!begunNs.isEmpty() && nowNs - begunNs.firstEntry().getValue() > Calls.WRITE_TIMEOUT_NS) {
+            begunNs.pollFirstEntry();
+        }
         return Math.min(main.intake().onTick(nowNs), standard.intake().onTick(nowNs));
     }
 }
