@@ -114,7 +114,7 @@ Every earlier test of overload, and `bench handoffs`, had the members in one pla
 
 They did follow a fault. A gap is dated from its last frame, and a speaker may pause for 2.5 s, so the report puts some before the crash at 58 s. Of 159 rooms with a gap over 5 s before the loss of the region, all were in Asia, and 107 came back between 87 and 90 s. The worst gap that ended before 58 s was 1.6 s.
 
-- **Lane A was as good as lost for 30 s.** The crashed broker's slot went to the spare `broker-a19`, whose host had 2 to 3 of its 8 cores stolen. It shed 890,000 datagrams and admitted 447,000 frames, where a healthy broker admits 2.5 million in that time. It carried something of 654 of the slot's 1,187 Asian rooms.
+- **Lane A was as good as lost for 30 s.** The crashed broker's slot went to the spare `broker-a19`, whose host had 2 to 3 of its 6 cores stolen. It shed 890,000 datagrams and admitted 447,000 frames, where a healthy broker admits 2.5 million in that time. It carried something of 654 of the slot's 1,187 Asian rooms.
 - **Nothing replaces a broker that answers but sheds most of its audio.** `Warden` looks at silence, promises and reach. It deposed the spare at 85 s, when it at last missed its probes, though the first broker had been restarted at 62 s. Half of the rooms were back by 88.5 s.
 - **Lane B did not cover.** It played no frame in that time for 219 of those rooms. Its brokers are in other regions, 146 to 216 ms there and back, and the trunks added up to 300 ms. Asia's bridges dropped 2.2 million frames as too old on lane B and 0.4 million on lane A, and 1.5 million of those were at one starved bridge. Age is the likely cause, but no counter is by room.
 

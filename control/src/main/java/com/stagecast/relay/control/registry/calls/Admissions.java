@@ -36,7 +36,10 @@ public final class Admissions {
     private final Share standard;
     private final Queue<Applied> applied = new ArrayDeque<>();
 
-    /** When each recent call began, by its nonce. A far member offers a call again until the log reaches it, which can be after it is finished here. */
+    /**
+     * When each recent call began, by its nonce. A far member offers a call again until the log reaches it, which can be
+     * after it has finished here. Taken for a new call, such a copy would seem to go the whole way in no time.
+     */
     private final SequencedMap<Long, Long> begunNs = new LinkedHashMap<>();
 
     private long knownToCells;
