@@ -14,7 +14,7 @@ The report counts 990 frames as late. None was measured at over 400 ms: they wer
 
 ## The runs
 
-Each ran once. A [quarter](failed/quarter-night.toml) has 12,500 rooms, four cells and a final of 60,000. In the first, 11 of the 16 brokers' hosts had only 3 cores. The second had 8 in each, and a later build, so it does not show what the cores alone gained.
+Each ran once. The night had 86 listeners' hosts, where its list has 96, to fit the clusters' budget. A [quarter](failed/quarter-night.toml) has 12,500 rooms, four cells and a final of 60,000. In the first, 11 of the 16 brokers' hosts had only 3 cores. The second had 8 in each, and a later build, so it does not show what the cores alone gained.
 
 | | [First quarter](failed/quarter-night-1.json.gz) | [Second quarter](failed/quarter-night-2.json.gz) | [The night](failed/night-0.6.0.json.gz), on ae7081c9 | Limit |
 |---|---|---|---|---|
