@@ -11,8 +11,11 @@ public record Levels(int lowest, int highest) {
     /** In force until a raise or a founding says otherwise. */
     public static final int FIRST = 1;
 
+    /** Adds messages, reactions and raised hands. */
+    public static final int MESSAGES = 2;
+
     /** This build's. Code takes its node's from {@code NodeContext.levels()}, which a test may set. */
-    public static final Levels OWN = new Levels(FIRST, FIRST);
+    public static final Levels OWN = new Levels(FIRST, MESSAGES);
 
     /** Of a node that is not heard. */
     public static final Levels UNKNOWN = new Levels(0, 0);
