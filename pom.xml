@@ -26,6 +26,7 @@
     <module>server</module>
     <module>cli</module>
     <module>drill</module>
+    <module>bench</module>
     <module>system-tests</module>
   </modules>
 
@@ -152,6 +153,11 @@
       <dependency>
         <groupId>com.stagecast</groupId>
         <artifactId>relay-drill</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.stagecast</groupId>
+        <artifactId>relay-bench</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

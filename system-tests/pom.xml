@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>com.stagecast</groupId>
-      <artifactId>relay-drill</artifactId>
+      <artifactId>relay-bench</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -1,7 +1,6 @@
 package com.stagecast.relay.drill.cli;
 
 import com.stagecast.relay.cli.cluster.DirOption;
-import com.stagecast.relay.drill.cli.bench.SendingOptions;
 import com.stagecast.relay.drill.isolation.Cpus;
 import com.stagecast.relay.drill.judge.Judge;
 import com.stagecast.relay.drill.judge.Report;
@@ -136,7 +135,7 @@ public final class DrillCommand implements Callable<Integer> {
 
     /** A JVM can neither enter a network namespace nor size itself for other cores once it runs. */
     private int restartUnder(List<String> prefix) throws IOException {
-        return new Jvm("", prefix, ManagementFactory.getRuntimeMXBean().getInputArguments(), RigMain.class)
+        return new Jvm("", prefix, ManagementFactory.getRuntimeMXBean().getInputArguments(), DrillMain.class)
                 .with("-D" + RESTARTED + "=true")
                 .run(spec.root().commandLine().getParseResult().originalArgs().toArray(String[]::new));
     }

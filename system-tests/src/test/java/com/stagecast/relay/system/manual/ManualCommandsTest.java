@@ -2,7 +2,7 @@ package com.stagecast.relay.system.manual;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.drill.cli.RigMain;
+import com.stagecast.relay.bench.cli.RigMain;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

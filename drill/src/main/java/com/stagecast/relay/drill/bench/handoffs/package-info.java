@@ -1,2 +1,0 @@
-/** The benchmark of hand-offs: a real cluster, talking rooms, and a backend that moves their floors. */
-package com.stagecast.relay.drill.bench.handoffs;

@@ -1,2 +1,0 @@
-/** The subcommands of {@code bench}. */
-package com.stagecast.relay.drill.cli.bench;
