@@ -1,6 +1,8 @@
 package com.stagecast.relay.sdk;
 
 import com.stagecast.relay.protocol.listen.Track;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.locate.TokenRoom;
@@ -9,6 +11,8 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Speaks in a room. It connects at once, stays connected by itself, and is heard whenever the application's backend
@@ -81,6 +85,19 @@ public final class Speaker implements AutoCloseable {
         Frame.checkFits(packet, durationUs);
         byte[] copy = packet.clone();
         loop.post(() -> loop.machine().send(copy, durationUs, capturedAtNanoTime, level));
+    }
+
+    /**
+     * Sends a message to the room's listeners, who get this speaker's in the order of these calls. The result comes on the speaker's
+     * thread, within 5 s of the sending. A message whose capture time lies ahead is sent at that time, and later ones wait behind it.
+     */
+    public CompletableFuture<SendResult> sendMessage(OutgoingMessage message) {
+        Objects.requireNonNull(message, "message");
+        CompletableFuture<SendResult> result = new CompletableFuture<>();
+        loop.postOrElse(
+                () -> loop.machine().sendMessage(message, result::complete),
+                () -> result.complete(SendResult.NO_FLOOR));
+        return result;
     }
 
     /**

@@ -66,6 +66,7 @@ final class Connection {
     boolean hears;
 
     boolean statesLevels;
+    boolean knowsMessages;
 
     /** The cell of the door that answers its speaker quickest, or empty if it has not said. */
     String nearestCell = "";
@@ -201,6 +202,7 @@ final class Connection {
         hasPinged = true;
         rests = ping.rests();
         hears = ping.hears();
+        knowsMessages = ping.knowsMessages();
         shownBase = Math.max(shownBase, microphone.numbering.isPlausible(ping.base()) ? ping.base() : 0);
         alone = ping.alone();
         Offer offer = ping.offer();

@@ -8,6 +8,7 @@ import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.catalog.Stage;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Claims;
@@ -242,6 +243,7 @@ final class Statuses {
                 otherAddressOf(room, Lane.B, to),
                 connections.size() > CROWDED_ABOVE && !room.isMain(),
                 connection.statesLevels && voice != null,
+                connection.knowsMessages && catalog.hasLevel(Levels.MESSAGES),
                 to.equals(connection.session.peer()) ? forecast(room, connection) : null);
         connection.session.sendTo(env, to, status.write(out));
         connection.onStatusSent(to, status);

@@ -1,6 +1,8 @@
 package com.stagecast.relay.protocol.speak;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -44,7 +46,11 @@ public enum SpeakMessage implements Tagged {
     /** A voice to a broker: its mark in the mix of the others, if that is stuck. */
     STUCK(11),
     /** A live mixer to a broker, as its goodbye, and on to the other mixers: a {@link LeftOff}. */
-    LEFT_OFF(12);
+    LEFT_OFF(12),
+    /** Speaker to broker: a {@link Send}. */
+    SEND(13),
+    /** Broker to speaker: a {@link Receipt}. */
+    RECEIPT(14);
 
     /** A hello has room for this much of a token. A longer one follows in pieces of this size. */
     public static final int TOKEN_PIECE_BYTES = 1080;
@@ -130,6 +136,7 @@ public enum SpeakMessage implements Tagged {
      * @param hears whether it wants the other voices of a stage that it is on
      * @param alone whether the other broker has not lately said that this source is the live one
      * @param offer null from a client of 0.4.0 or earlier, which is never {@code alone} either
+     * @param knowsMessages whether it wants to be told that the broker takes messages. Released clients misread that flag
      */
     public record Ping(
             long base,
@@ -139,14 +146,15 @@ public enum SpeakMessage implements Tagged {
             boolean hears,
             boolean alone,
             @Nullable Offer offer,
-            @Nullable Sent sent) {
+            @Nullable Sent sent,
+            boolean knowsMessages) {
         public static final long REST_NS = Timing.SECOND;
 
         /** As long as the longest status, so that the answer does not amplify. */
         public static final int BYTES = 120;
 
         public Ping(long base, Supply supply, boolean rests, boolean defers) {
-            this(base, supply, rests, defers, false, false, null, null);
+            this(base, supply, rests, defers, false, false, null, null, false);
         }
 
         public Writer write(Writer out) {
@@ -160,7 +168,9 @@ public enum SpeakMessage implements Tagged {
                     .bool(alone)
                     .varint(offer == null ? 0 : offer.captureUs())
                     .u8(offer == null ? 0 : offer.voices());
-            return (sent == null ? out : sent.write(out)).padTo(BYTES);
+            return (sent == null ? out.bool(false) : sent.write(out))
+                    .bool(knowsMessages)
+                    .padTo(BYTES);
         }
 
         public static Ping read(Reader in) {
@@ -173,6 +183,7 @@ public enum SpeakMessage implements Tagged {
             boolean alone = in.bool();
             Offer offer = new Offer(in.varint(), in.u8());
             Sent sent = Sent.read(in);
+            boolean knowsMessages = in.bool();
             in.skip(BYTES - in.position());
             return new Ping(
                     base,
@@ -182,7 +193,64 @@ public enum SpeakMessage implements Tagged {
                     hears,
                     alone,
                     offer.captureUs() > 0 ? offer : null,
-                    sent);
+                    sent,
+                    knowsMessages);
+        }
+    }
+
+    /**
+     * A message for the room. Its times are on the speaker's monotonic clock.
+     *
+     * @param number from 1 under each grant
+     * @param sentNs no earlier than its capture time. Repeats keep it
+     */
+    public record Send(long grant, long number, long sentNs, OutgoingMessage message) {
+        private static final int RETAIN = 1;
+        private static final int TIMED = 2;
+
+        public Writer write(Writer out) {
+            Long captureNs = message.captureNs();
+            SEND.start(out)
+                    .varint(grant)
+                    .varint(number)
+                    .varint(sentNs / 1000)
+                    .u8((message.retain() ? RETAIN : 0) | (captureNs == null ? 0 : TIMED));
+            if (captureNs != null) {
+                out.varint((sentNs - captureNs) / 1000);
+            }
+            return out.text(message.topic()).bytes(message.data());
+        }
+
+        public static Send read(Reader in) {
+            long grant = in.varint();
+            long number = in.varint();
+            long sentUs = in.varint();
+            int flags = in.u8();
+            long agoUs = (flags & TIMED) == 0 ? 0 : in.varint();
+            if (number == 0 || number > Frame.MAX_SEQUENCE || Math.max(sentUs, agoUs) > Long.MAX_VALUE / 1000) {
+                throw new MalformedException("a message's number or time is out of range");
+            }
+            Long captureNs = (flags & TIMED) == 0 ? null : Long.valueOf((sentUs - agoUs) * 1000);
+            return new Send(
+                    grant,
+                    number,
+                    sentUs * 1000,
+                    new OutgoingMessage(in.text(), in.bytes(), captureNs, (flags & RETAIN) != 0));
+        }
+    }
+
+    /**
+     * The answer to a {@link Send}, from a broker that can tell.
+     *
+     * @param result {@code ACCEPTED} and {@code NO_FLOOR} are final. After {@code TOO_FAST} the speaker tries again
+     */
+    public record Receipt(long grant, long number, SendResult result) {
+        public Writer write(Writer out) {
+            return RECEIPT.start(out).varint(grant).varint(number).choice(result);
+        }
+
+        public static Receipt read(Reader in) {
+            return new Receipt(in.varint(), in.varint(), in.choice(SendResult.values()));
         }
     }
 
@@ -224,6 +292,7 @@ public enum SpeakMessage implements Tagged {
      * @param otherA lane A's broker in the other IP family, so that a speaker does not take that address for another broker
      * @param mayPair whether the broker has so many speakers that this one should leave out every second datagram of audio, and ping seldom
      * @param onStage whether it is a voice, which should send nothing while it is silent. Only a source that states levels is told
+     * @param takesMessages whether the cluster's level allows a {@link Send}. Only a source that knows messages is told
      */
     public record Status(
             long askedNs,
@@ -243,9 +312,11 @@ public enum SpeakMessage implements Tagged {
             @Nullable Address otherB,
             boolean mayPair,
             boolean onStage,
+            boolean takesMessages,
             @Nullable Forecast forecast) {
         private static final int MAY_PAIR = 1;
         private static final int ON_STAGE = 2;
+        private static final int TAKES_MESSAGES = 4;
 
         public Writer write(Writer out) {
             STATUS.start(out)
@@ -262,7 +333,7 @@ public enum SpeakMessage implements Tagged {
                     .varint(highestMediaUs)
                     .bool(leased);
             optional(optional(out, otherA), otherB);
-            int flags = (mayPair ? MAY_PAIR : 0) | (onStage ? ON_STAGE : 0);
+            int flags = (mayPair ? MAY_PAIR : 0) | (onStage ? ON_STAGE : 0) | (takesMessages ? TAKES_MESSAGES : 0);
             if (forecast != null) {
                 return forecast.write(out.u8(flags));
             }
@@ -287,7 +358,8 @@ public enum SpeakMessage implements Tagged {
                     optional(in),
                     optional(in),
                     in.remaining() > 0 && (in.peek() & MAY_PAIR) != 0,
-                    in.remaining() > 0 && (in.u8() & ON_STAGE) != 0,
+                    in.remaining() > 0 && (in.peek() & ON_STAGE) != 0,
+                    in.remaining() > 0 && (in.u8() & TAKES_MESSAGES) != 0,
                     in.remaining() > 0 ? Forecast.read(in) : null);
         }
 

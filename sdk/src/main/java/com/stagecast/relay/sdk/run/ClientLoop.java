@@ -58,6 +58,13 @@ public final class ClientLoop<M extends Machine> implements Env {
         }
     }
 
+    private record Answering(Runnable task, Runnable ifStopped) implements Runnable {
+        @Override
+        public void run() {
+            task.run();
+        }
+    }
+
     /**
      * Builds the machine on the caller's thread, so that bad arguments are thrown there, and starts it.
      *
@@ -162,6 +169,17 @@ public final class ClientLoop<M extends Machine> implements Env {
         }
     }
 
+    /** For a task whose caller waits for an answer. If the loop stops first, the other runs in its place, on any thread. */
+    public void postOrElse(Runnable task, Runnable ifStopped) {
+        Runnable once = new Answering(task, ifStopped);
+        tasks.add(once);
+        if (!stopped) {
+            selector.wakeup();
+        } else if (tasks.remove(once)) {
+            ifStopped.run();
+        }
+    }
+
     @Override
     public Counters counters() {
         return counters;
@@ -191,6 +209,11 @@ public final class ClientLoop<M extends Machine> implements Env {
             }
         } finally {
             turn.unlock();
+            for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+                if (task instanceof Answering answering) {
+                    answering.ifStopped.run();
+                }
+            }
         }
     }
 

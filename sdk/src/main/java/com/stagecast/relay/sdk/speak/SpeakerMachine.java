@@ -8,6 +8,8 @@ import com.stagecast.relay.protocol.speak.Lateness;
 import com.stagecast.relay.protocol.speak.LeftOff;
 import com.stagecast.relay.protocol.speak.Offer;
 import com.stagecast.relay.protocol.speak.Origin;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.speak.SpeakMessage;
 import com.stagecast.relay.protocol.speak.Supply;
 import com.stagecast.relay.protocol.time.SleepWatch;
@@ -23,6 +25,7 @@ import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +74,7 @@ public final class SpeakerMachine implements Machine {
     private final ServerTime serverTime;
     private final Take take;
     private final Cues cues;
+    private final Outbox outbox;
     private final Binding binding;
     private final boolean yields;
     private final Place place;
@@ -118,6 +122,7 @@ public final class SpeakerMachine implements Machine {
         cues = new Cues(events);
         long source = options.source() != 0 ? options.source() : env.random().nextLong();
         lines = List.of(line(0, relay, source, options.origin()), line(1, relay, source, options.origin()));
+        outbox = new Outbox(env, (message, lane) -> lines.get(lane).send(message));
         search = new BrokerSearch(env, relay, token, this::pointAt, this::onRefused);
         sleep = new SleepWatch(env);
         serverTime = new ServerTime(env, relay.trust(), search::doors);
@@ -337,6 +342,26 @@ public final class SpeakerMachine implements Machine {
         return frame;
     }
 
+    /**
+     * Sends a message to the room's listeners. Its capture time is on {@link Env#nowNs()}.
+     *
+     * @param onResult is called once, and may be called before this returns
+     * @return its number under the present grant, or 0 if it was refused at once
+     */
+    public long sendMessage(OutgoingMessage message, Consumer<SendResult> onResult) {
+        return outbox.add(message, participantsGrant(), onResult);
+    }
+
+    /** The same for one of an app's several sources, which all send the app's messages under the app's numbers, from 1. */
+    public void sendMessage(long underGrant, long number, OutgoingMessage message, Consumer<SendResult> onResult) {
+        outbox.addNumbered(message, underGrant == participantsGrant() ? underGrant : 0, number, onResult);
+    }
+
+    /** Messages need the floor, but not the air: a monitor may send the captions for an encoder's sound. */
+    private long participantsGrant() {
+        return ended || (isBoundElsewhere() && !isMonitor()) ? 0 : grant;
+    }
+
     /** Has the next frame say that its count or its timeline jumped, so that nobody waits for what lies between. */
     public void startTake() {
         take.end();
@@ -372,6 +397,7 @@ public final class SpeakerMachine implements Machine {
         if (!ended) {
             ended = true;
             sendToBoth(take.sent().write(SpeakMessage.GOODBYE.start(out)));
+            outbox.close();
         }
     }
 
@@ -440,6 +466,7 @@ public final class SpeakerMachine implements Machine {
         }
         long next = Math.min(pingAtNs, tailsLeft > 0 ? tailAtNs : Long.MAX_VALUE);
         next = yields && supply != Supply.IDLE ? Math.min(next, offeredNs + IDLE_AFTER_NS + 1) : next;
+        next = Math.min(next, outbox.onTick());
         next = Math.min(
                 next, search.onTick(!lines.get(0).isCurrent() && !lines.get(1).isCurrent()));
         return Math.min(next, Math.min(lines.get(0).onTick(), lines.get(1).onTick()));
@@ -462,7 +489,8 @@ public final class SpeakerMachine implements Machine {
                                 hearing != null,
                                 place.isAlone(lane, rests, nowNs),
                                 offer,
-                                take.sent()));
+                                take.sent(),
+                                !mixes));
     }
 
     private boolean isLateAtBrokers() {
@@ -525,6 +553,7 @@ public final class SpeakerMachine implements Machine {
                 () -> {
                     place.onNewSession(lane, lines.get(1 - lane).isUp(), env.nowNs());
                     forgetClock(lane);
+                    outbox.onNewSession(lane);
                 });
     }
 
@@ -535,6 +564,7 @@ public final class SpeakerMachine implements Machine {
         SpeakMessage type = in.choice(SpeakMessage.values());
         switch (type) {
             case STATUS -> onStatus(line, SpeakMessage.Status.read(in));
+            case RECEIPT -> outbox.onReceipt(lines.indexOf(line), SpeakMessage.Receipt.read(in));
             case LATE -> line.onLate();
             case MISSING -> recent.resend(in.varint(), in.varint(), line::send);
             case CAST, VOICE, LEFT_OFF -> {
@@ -600,6 +630,7 @@ public final class SpeakerMachine implements Machine {
             binding.onGrant(grant);
         }
         binding.onStatus(status);
+        outbox.onStatus(status.takesMessages());
         cues.onStatus(status, env.nowNs());
         tellOfFloor();
     }
