@@ -1,6 +1,8 @@
 package com.stagecast.relay.sdk;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -45,11 +47,15 @@ abstract class Callbacks {
         private final ListenerEvents application;
         private final boolean wantsSpeakerNames;
         private final boolean wantsVoices;
+        private final boolean wantsMessages;
+        private final boolean wantsListenerCount;
 
         /** Make it on the application's thread, since a machine is built under its client's lock. */
         OfListener(ListenerEvents application) {
             wantsSpeakerNames = application.wantsSpeakerNames();
             wantsVoices = application.wantsVoices();
+            wantsMessages = application.wantsMessages();
+            wantsListenerCount = application.wantsListenerCount();
             this.application = application;
         }
 
@@ -94,6 +100,35 @@ abstract class Callbacks {
         @Override
         public void onTalking(List<String> participants) {
             call("onTalking", () -> application.onTalking(participants));
+        }
+
+        @Override
+        public boolean wantsMessages() {
+            return wantsMessages;
+        }
+
+        @Override
+        public void onMessage(RoomMessage message) {
+            try { // as in onFrame, since a speaker's message expires
+                application.onMessage(message);
+            } catch (Exception e) {
+                log("onMessage", e);
+            }
+        }
+
+        @Override
+        public void onMessagesMissed(MessageSender sender, long count) {
+            call("onMessagesMissed", () -> application.onMessagesMissed(sender, count));
+        }
+
+        @Override
+        public boolean wantsListenerCount() {
+            return wantsListenerCount;
+        }
+
+        @Override
+        public void onListenerCount(int listeners) {
+            call("onListenerCount", () -> application.onListenerCount(listeners));
         }
 
         @Override

@@ -1,6 +1,8 @@
 package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Frame;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,4 +61,23 @@ public interface ListenerEvents {
 
     /** Which voices are talking in a stage's mix has changed. It follows the frame that says so. */
     default void onTalking(List<String> participants) {}
+
+    /** Whether {@link #onMessage} is wanted. It is asked once. */
+    default boolean wantsMessages() {
+        return false;
+    }
+
+    /** Each sender's messages come in order and at most once, as they arrive. A newcomer first gets those that are retained. */
+    default void onMessage(RoomMessage message) {}
+
+    /** So many of the sender's messages, from this place in its order, could not be had within 5 s. */
+    default void onMessagesMissed(MessageSender sender, long count) {}
+
+    /** Whether {@link #onListenerCount} is wanted. It is asked once. */
+    default boolean wantsListenerCount() {
+        return false;
+    }
+
+    /** About how many listen to the room has changed. It comes at most about once a second. */
+    default void onListenerCount(int listeners) {}
 }
