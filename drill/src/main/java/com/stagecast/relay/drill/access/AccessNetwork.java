@@ -74,10 +74,18 @@ public final class AccessNetwork implements AutoCloseable {
      * @param self this host's place in the atlas
      * @param clientPort the port that this host's servers see every client at, or 0 for any
      * @param lines how many swarms this host has
+     * @param waitNs how long a trunk that is not full waits for more datagrams
      * @param clock the drill's
      */
     public AccessNetwork(
-            Atlas atlas, int self, int clientPort, int lines, int trunkBytes, long runId, LongSupplier clock)
+            Atlas atlas,
+            int self,
+            int clientPort,
+            int lines,
+            int trunkBytes,
+            long waitNs,
+            long runId,
+            LongSupplier clock)
             throws IOException {
         Socket gateway = Socket.udp(Address.ipv4(0, clientPort));
         List<Socket> gateways = new ArrayList<>(List.of(gateway));
@@ -99,7 +107,7 @@ public final class AccessNetwork implements AutoCloseable {
                 .mapToObj(line -> new Line(atlas, atlas.firstClientIp(self) + line * ips, ips, port))
                 .toList();
         ends = new Ends(atlas, self, runId, clock, List.copyOf(gateways), trunks, own);
-        packers.add(new Packer(ends, trunkBytes, null));
+        packers.add(new Packer(ends, trunkBytes, waitNs, null));
         unpackers.add(new Unpacker(ends, 0));
         // A line's pipes have one thread at each end.
         int spares = lines > 0 ? 0 : Math.min(MOST_SPARES, gateways.size() - 1);
@@ -107,7 +115,7 @@ public final class AccessNetwork implements AutoCloseable {
             unpackers.add(new Unpacker(ends, number));
         }
         if (spares > 0) {
-            packers.add(new Packer(ends, trunkBytes, packers.getFirst()));
+            packers.add(new Packer(ends, trunkBytes, waitNs, packers.getFirst()));
         }
     }
 

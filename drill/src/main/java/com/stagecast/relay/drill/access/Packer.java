@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Packer extends Loop {
     /**
-     * A full trunk leaves at once, and this many others in each millisecond, the oldest first. So the packets that a
+     * A full trunk leaves at once, and this many that have had their wait in each millisecond, the oldest first. So the packets that a
      * host sends do not grow with its peers: the wait does, to 3 ms with 20 and to 15 ms with 120.
      */
     private static final int TRUNKS_A_MS = 8;
@@ -40,16 +40,18 @@ final class Packer extends Loop {
     private final Messages inbox = new Messages();
     private final byte[] datagram = new byte[Datagram.MAX_BYTES];
     private final List<Trunk> trunks;
-    private final Set<Trunk> waiting = new LinkedHashSet<>();
+    private final SequencedSet<Trunk> waiting = new LinkedHashSet<>();
     private final @Nullable Packer first;
+    private final long waitNs;
     private volatile long drainedNs = nowNs();
     private long turnNs;
     private long nextSendNs = nowNs();
 
     /** A spare takes the packer that it stands in for. */
-    Packer(AccessNetwork.Ends ends, int trunkBytes, @Nullable Packer first) throws IOException {
+    Packer(AccessNetwork.Ends ends, int trunkBytes, long waitNs, @Nullable Packer first) throws IOException {
         super(first == null ? "trunks-out" : "trunks-out-1");
         this.first = first;
+        this.waitNs = waitNs;
         this.ends = ends;
         trunks = IntStream.range(0, ends.atlas().hosts())
                 .mapToObj(host -> new Trunk(ends.atlas().trunkEnd(host), ends.runId(), trunkBytes))
@@ -75,14 +77,19 @@ final class Packer extends Loop {
         drainedNs = drained ? nowNs : drainedNs;
         if (nowNs >= nextSendNs) {
             nextSendNs = Math.max(nextSendNs + Timing.MS, nowNs);
-            for (int left = TRUNKS_A_MS; left > 0 && !waiting.isEmpty(); left--) {
-                send(waiting.iterator().next());
+            for (int left = TRUNKS_A_MS; left > 0 && isOldestDue(); left--) {
+                send(waiting.getFirst());
             }
         }
         if (!packs && waiting.isEmpty()) {
             return nowNs + AccessNetwork.SPARE_POLL_NS;
         }
         return drained ? nextSendNs : nowNs;
+    }
+
+    private boolean isOldestDue() {
+        // The drill's clock can be set back.
+        return !waiting.isEmpty() && Math.abs(turnNs - waiting.getFirst().packedNs()) >= waitNs;
     }
 
     private boolean packForClients(Socket gateway) {

@@ -33,6 +33,11 @@ final class Trunk {
         return end == HEAD_BYTES;
     }
 
+    /** When its first parcel was packed. */
+    long packedNs() {
+        return bytes.getLong(PACKED);
+    }
+
     boolean fits(int size) {
         return end + size <= bytes.capacity();
     }

@@ -79,7 +79,7 @@ final class Allotment {
     }
 
     /**
-     * Hosts that only listen serve every cell of their region. One that has voice servers plays the listeners of its
+     * Hosts that only listen serve every cell of their region, or of their group. One that has voice servers plays the listeners of its
      * own cell if they are to be local, and otherwise those of the region's other cells. Then all cross the network,
      * and the key exchanges of a cell that rejoins are spread as widely as can be.
      */
@@ -90,14 +90,23 @@ final class Allotment {
         List<Integer> lenders = list.localShare() > 0 || others.isEmpty() ? List.of(cell) : others;
         List<Host> shares = new ArrayList<>();
         for (int lender : lenders) {
-            inRegion(list.taking(Duty.LISTENERS), cell).stream()
-                    .filter(host -> !host.takes(Duty.VOICE))
-                    .forEach(shares::add);
+            shares.addAll(crowdHosts(cell, neighbours));
             block(Duty.VOICE, lender).stream()
                     .filter(host -> host.takes(Duty.LISTENERS))
                     .forEach(host -> shares.addAll(Collections.nCopies(neighbours.size(), host)));
         }
         return byCores(shares.isEmpty() ? list.taking(Duty.LISTENERS) : shares);
+    }
+
+    /** Cells that follow each other form a group, which has hosts in proportion. With too few hosts for that, all are shared. */
+    private List<Host> crowdHosts(int cell, List<Integer> neighbours) {
+        List<Host> pool = inRegion(list.taking(Duty.LISTENERS), cell).stream()
+                .filter(host -> !host.takes(Duty.VOICE))
+                .toList();
+        int all = neighbours.size();
+        int size = list.cellsPerHost() == 0 || pool.size() < all ? all : list.cellsPerHost();
+        int first = neighbours.indexOf(cell) / size * size;
+        return pool.subList(first * pool.size() / all, Math.min(first + size, all) * pool.size() / all);
     }
 
     private List<Host> block(Duty duty, int cell) {

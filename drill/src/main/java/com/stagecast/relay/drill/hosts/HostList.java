@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
  * @param asymmetry the share of the best round trip between hosts by which its two directions may differ
  * @param framesPerDatagram for every voice server, or 0 to leave it to the scenario
  * @param trunkBytes the size of the packets in which listeners' datagrams cross between hosts, or 0 if each goes alone
+ * @param trunkWaitMs how long a trunk that is not full waits for more datagrams
+ * @param cellsPerHost of how many cells a host without voice servers plays listeners, or 0 for all of its region
  * @param outside the host whose fault the operator makes, by the fault's number in the order of firing, from 1
  */
 public record HostList(
@@ -31,6 +33,8 @@ public record HostList(
         double asymmetry,
         int framesPerDatagram,
         int trunkBytes,
+        int trunkWaitMs,
+        int cellsPerHost,
         Map<Integer, String> outside) {
     private static final Pattern RANGE = Pattern.compile("(.*)\\{([0-9]{1,5})\\.\\.([0-9]{1,5})}(.*)");
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
@@ -107,6 +111,8 @@ public record HostList(
                 in.number("asymmetry", 1, 1),
                 in.whole("frames_per_datagram", 0, 1, 6),
                 in.whole("trunk_bytes", 0, AccessNetwork.MIN_TRUNK_BYTES, AccessNetwork.MAX_TRUNK_BYTES),
+                in.whole("trunk_wait_ms", 0, 0, 50),
+                in.whole("cells_per_host", 0, 1, 1000),
                 outside);
     }
 

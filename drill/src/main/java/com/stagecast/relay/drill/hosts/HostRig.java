@@ -109,11 +109,15 @@ final class HostRig extends RealRig implements Share {
         return swarms;
     }
 
-    /** Two busy threads that the scheduler puts together both fall behind. A host that is part of a machine cannot tell which cores are its own. */
+    /**
+     * Two busy threads that the scheduler puts together both fall behind. None may use the kernel's cores, since one that is behind would
+     * outrank the network's threads there all the time. A host that is part of a machine cannot tell which cores are its own.
+     */
     private void keepApart(List<Swarm> swarms) throws IOException {
         List<Integer> cores = Cpus.allowed().numbers();
         if (cores.size() == self.cores()) {
-            IntStream.range(0, swarms.size()).forEach(i -> swarms.get(i).keepTo(cores.get(i), cores));
+            List<Integer> ofClients = cores.subList(0, swarms.size());
+            IntStream.range(0, swarms.size()).forEach(i -> swarms.get(i).keepTo(ofClients.get(i), ofClients));
         }
     }
 

@@ -205,6 +205,7 @@ public final class HostRun implements Premises {
                 clientPort,
                 self.listenerThreads(),
                 list.trunkBytes(),
+                list.trunkWaitMs() * Timing.MS,
                 runId(),
                 director::nowNs);
     }

@@ -51,7 +51,7 @@ class AccessNetworkTest {
             }
         }
         for (int host = 0; host < 3; host++) {
-            hosts.add(new AccessNetwork(new Atlas(trunkEnds), host, 0, 2, 4000, RUN_ID, System::nanoTime));
+            hosts.add(new AccessNetwork(new Atlas(trunkEnds), host, 0, 2, 4000, 0, RUN_ID, System::nanoTime));
             swarms.add(new Swarm("a", hosts.getLast().line(0)));
             swarms.add(new Swarm("b", hosts.getLast().line(1)));
         }
@@ -155,7 +155,7 @@ class AccessNetworkTest {
     void aHostOfServersCarriesOnWhileItsFirstThreadsStandStillInTheirTurns() throws Exception {
         assumeTrue(Runtime.getRuntime().availableProcessors() > 1, "one core gets no spare threads");
         hosts.removeFirst().close();
-        hosts.addFirst(new AccessNetwork(new Atlas(trunkEnds), 0, 0, 0, 4000, RUN_ID, System::nanoTime));
+        hosts.addFirst(new AccessNetwork(new Atlas(trunkEnds), 0, 0, 0, 4000, 0, RUN_ID, System::nanoTime));
         server.start(Probe::echoing);
         CompletableFuture<Void> released = new CompletableFuture<>();
         CountDownLatch stalled = new CountDownLatch(2);
@@ -174,6 +174,20 @@ class AccessNetworkTest {
         } finally {
             released.complete(null);
         }
+    }
+
+    @Test
+    void aTrunkWaitsForMoreDatagramsAsLongAsItIsTold() throws Exception {
+        long waitNs = 50 * Timing.MS;
+        hosts.removeFirst().close();
+        hosts.addFirst(new AccessNetwork(new Atlas(trunkEnds), 0, 0, 1, 4000, waitNs, RUN_ID, System::nanoTime));
+        server.start(Probe::echoing);
+        Probe probe = Probe.silent();
+        long beforeNs = System.nanoTime();
+        send(swarms.getLast(), probe, server.address(), datagram(1));
+
+        assertThat(probe.next().bytes()).isEqualTo(datagram(1));
+        assertThat(System.nanoTime() - beforeNs).isGreaterThanOrEqualTo(waitNs);
     }
 
     /** A loop that is always due, and has lost its own thread. It holds on to the one of this name when that comes to help. */

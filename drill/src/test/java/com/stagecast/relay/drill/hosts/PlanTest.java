@@ -65,7 +65,7 @@ class PlanTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"final,final,112", "push,final,112", "final-one-cell,one-cell,19", "hosts-rehearsal,rehearsal,2"})
+    @CsvSource({"final,final,120", "push,final,120", "final-one-cell,one-cell,20", "hosts-rehearsal,rehearsal,2"})
     @Slow
     void theShippedHostsKeepListenersApartFromNodes(String scenario, String hosts, int crowds) throws IOException {
         Plan plan = shipped(scenario, hosts);
@@ -76,6 +76,27 @@ class PlanTest {
         assertThat(nodes(plan))
                 .noneMatch(node -> plan.hosts().host(node.machine()).onlyPlaysClients());
         assertThat(nodes(plan)).noneMatch(node -> plan.listeners().containsKey(node.machine()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,80,1", "2,80,2", "4,80,4", "9,80,6", "2,5,6"})
+    void aHostPlaysTheListenersOfItsGroupOfCells(int cellsPerHost, int crowds, int mostCells) {
+        String hosts = "cells_per_host = " + cellsPerHost + "\n" + APART.replace("1..80", "1.." + crowds);
+        Allotment allotment = new Plan(Scenario.parse(FINAL), hosts).allotment();
+        Map<String, List<Long>> cellsByHost = LongStream.range(0, 24_000)
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        listener -> allotment.hostOf(listener).name(),
+                        Collectors.mapping(listener -> listener % 6, Collectors.toList())));
+
+        assertThat(cellsByHost.values())
+                .hasSize(crowds)
+                .allSatisfy(cells ->
+                        assertThat(cells.size()).isBetween(24_000 / crowds * 9 / 10, 24_000 / crowds * 11 / 10));
+        assertThat(cellsByHost.values().stream()
+                        .mapToLong(cells -> cells.stream().distinct().count())
+                        .max())
+                .hasValue(mostCells);
     }
 
     private static Plan shipped(String scenario, String hosts) throws IOException {
