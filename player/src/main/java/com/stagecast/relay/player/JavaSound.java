@@ -1,5 +1,6 @@
 package com.stagecast.relay.player;
 
+import com.stagecast.relay.player.sound.Pcm;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -66,6 +67,12 @@ public final class JavaSound {
             byte[] bytes = new byte[block.length * Short.BYTES];
             asValues(bytes).put(block);
             requireAll(line.write(bytes, 0, bytes.length), bytes);
+        }
+
+        @Override
+        public long latencyNs() {
+            return Pcm.nsOf(
+                    (line.getBufferSize() - line.available()) / line.getFormat().getFrameSize());
         }
 
         @Override

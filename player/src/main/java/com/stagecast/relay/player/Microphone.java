@@ -4,6 +4,8 @@ import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.Loudness;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.speak.Cue;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.Speaker;
@@ -13,6 +15,7 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,12 @@ public final class Microphone implements AutoCloseable {
     /** While it is muted it sends no sound, and keeps the floor. */
     public void setMuted(boolean isMuted) {
         muted = isMuted;
+    }
+
+    /** As {@link Speaker#sendMessage}, also while it is muted. The result may come on the network's thread, so do not block there. */
+    public CompletableFuture<SendResult> sendMessage(OutgoingMessage message) {
+        Speaker present = speaker;
+        return present == null ? CompletableFuture.completedFuture(SendResult.NO_FLOOR) : present.sendMessage(message);
     }
 
     /** Call it when the platform says that the device is on another network. */

@@ -1,9 +1,13 @@
 package com.stagecast.relay.player;
 
+import com.stagecast.relay.player.sound.Delivery;
 import com.stagecast.relay.player.sound.JitterBuffer;
+import com.stagecast.relay.player.sound.RoomPlayback;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -15,9 +19,15 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.listen.Voice;
+import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +39,27 @@ public final class Player implements AutoCloseable {
     private final AudioOutput.Opener output;
     private final PlayerEvents events;
     private final Control control = new Control("stagecast-player", this::fail);
-    private final JitterBuffer buffer = new JitterBuffer();
+    private final RoomPlayback playback = new RoomPlayback();
+    private final AtomicBoolean isHandingOver = new AtomicBoolean();
+    private volatile Executor messageThread = control::post;
 
     // These belong to the control thread.
     private TokenSource tokens;
     private ListenerOptions options;
     private String token = "";
+
+    /** The token of the sound that is being played. A newer one for the same seat does not interrupt that. */
+    private String playedToken = "";
+
     private TokenAge tokenAge = new TokenAge();
     private @Nullable DeviceThread device;
     private @Nullable Listener listener;
 
     /** Events of any other stay are ignored. */
     private volatile @Nullable Stay stay;
+
+    /** Rises whenever unplayed sound is dropped, which voids the events that went with it. */
+    private final AtomicInteger drops = new AtomicInteger();
 
     private Player(
             String url, TokenSource tokens, ListenerOptions options, AudioOutput.Opener output, PlayerEvents events) {
@@ -79,11 +98,31 @@ public final class Player implements AutoCloseable {
         });
     }
 
+    /**
+     * Plays the sound, the messages and the events that go with them this much later, to match a video. Raising it pauses for the
+     * difference, and lowering it skips that much sound but no message. It stays through a suspension and a change of room, and
+     * the sound then starts that much later.
+     *
+     * @throws IllegalArgumentException unless it is from 0 to 60 s
+     */
+    public void setDelay(Duration delay) {
+        playback.setDelay(TimeUnit.MILLISECONDS.toNanos(delay.toMillis()));
+    }
+
+    /**
+     * Has {@code onMessage} and {@code onMessagesMissed} called by this executor, such as that of a user interface. Prefer it to passing
+     * a message on yourself, since a speaker's fence is checked just before the call.
+     */
+    public void handOverMessagesOn(Executor thread) {
+        messageThread = thread;
+    }
+
     /** Moves to the room that these tokens name. The present room plays on until the first has come. */
     public void changeRoom(TokenSource itsTokens) {
         control.post(() -> {
             tokens = itsTokens;
             token = "";
+            playedToken = "";
             tokenAge = new TokenAge();
             if (device != null) {
                 join();
@@ -102,7 +141,7 @@ public final class Player implements AutoCloseable {
     }
 
     public SoundStats stats() {
-        return buffer.stats();
+        return playback.stats();
     }
 
     @Override
@@ -129,7 +168,10 @@ public final class Player implements AutoCloseable {
         token = newToken;
         tokenAge.onGiven(token);
         stay = next;
-        buffer.clear();
+        if (playedToken.isEmpty() || !TokenRoom.nameTheSame(playedToken, token)) {
+            dropUnplayed();
+        }
+        playedToken = token;
         if (listener == null) {
             listener = Listener.join(url, token, options, next);
         } else {
@@ -145,16 +187,21 @@ public final class Player implements AutoCloseable {
         try (AudioOutput loudspeaker = output.open()) {
             while (running.getAsBoolean()) {
                 Stay present = stay;
-                if (sleep.mayHaveSlept()) {
+                long sleptNs = sleep.sleptNs();
+                if (sleptNs > 0) {
                     if (present != null && present.ownVoice != null) {
                         present.ownVoice.onSleep();
                     }
-                    buffer.clear();
+                    playback.onSleep(sleptNs);
                 }
+                playback.setOutputLatency(loudspeaker.latencyNs());
                 long nowNs = System.nanoTime();
-                buffer.read(block, nowNs);
+                playback.read(block, nowNs);
                 if (present != null) {
-                    present.onPlaying(buffer.talking());
+                    present.onPlaying(playback.talking());
+                }
+                if (playback.hasDelivery(nowNs) && isHandingOver.compareAndSet(false, true)) {
+                    messageThread.execute(this::handOverMessages);
                 }
                 loudspeaker.write(block);
                 if (nowNs - savedNs > SAVE_EVERY_NS) {
@@ -165,6 +212,55 @@ public final class Player implements AutoCloseable {
         }
     }
 
+    private void handOverMessages() {
+        try {
+            for (Delivery next; (next = playback.pollDelivery(System.nanoTime())) != null; ) {
+                handOver(next);
+            }
+        } finally {
+            isHandingOver.set(false);
+        }
+    }
+
+    private void handOver(Delivery delivery) {
+        RoomMessage message = delivery.message();
+        Control.guarded(
+                message != null
+                        ? () -> events.onMessage(message)
+                        : () -> events.onMessagesMissed(delivery.sender(), delivery.missed()));
+    }
+
+    /** The result posts the event from any thread, unless the sound that it goes with has been dropped by then. */
+    private Runnable unlessDropped(Runnable event) {
+        int dropsBefore = drops.get();
+        return () -> control.post(() -> {
+            if (drops.get() == dropsBefore) {
+                event.run();
+            }
+        });
+    }
+
+    private void dropUnplayed() {
+        synchronized (playback) {
+            drops.incrementAndGet();
+            playback.clear();
+        }
+    }
+
+    /** What waits out the delay is still played, and the room's last messages go before its end. */
+    private void playOut() {
+        Runnable end = unlessDropped(() -> {
+            if (!token.isEmpty()) { // or the next room's is on its way
+                end(Cause.ROOM_ENDED);
+            }
+        });
+        Runnable finish = () -> {
+            handOverMessages();
+            end.run();
+        };
+        playback.atEnd(() -> control.post(() -> messageThread.execute(finish)), System.nanoTime());
+    }
+
     private void onListenerEnded(Cause cause) {
         if (token.isEmpty()) {
             leave(); // the next room's token is on its way
@@ -172,6 +268,8 @@ public final class Player implements AutoCloseable {
             leave();
             token = "";
             join();
+        } else if (cause == Cause.ROOM_ENDED) {
+            playOut();
         } else {
             end(cause);
         }
@@ -202,6 +300,8 @@ public final class Player implements AutoCloseable {
             device = null;
         }
         leave();
+        playedToken = "";
+        dropUnplayed();
     }
 
     private void fail(Exception cause) {
@@ -240,27 +340,25 @@ public final class Player implements AutoCloseable {
 
         @Override
         public void onVoice(Voice voice, Frame frame) {
-            if (equals(stay)) {
-                buffer.offer(voice, frame, System.nanoTime());
-            }
+            ifPresent(() -> playback.offer(voice, frame, System.nanoTime()));
         }
 
         /** On the device's thread, with the voices that are talking in the block which it is about to get. */
         void onPlaying(List<String> participants) {
             if (!participants.equals(talking)) {
                 talking = participants;
-                onTalking(participants);
+                tell(() -> events.onTalking(participants));
             }
         }
 
         @Override
         public SoundStats sound() {
-            return buffer.stats();
+            return playback.stats();
         }
 
         @Override
         public FrameUse frameUse() {
-            return buffer.frameUse();
+            return playback.frameUse();
         }
 
         @Override
@@ -273,12 +371,42 @@ public final class Player implements AutoCloseable {
             if (ownVoice != null) {
                 ownVoice.onNamed(grant, participant);
             }
-            tell(() -> events.onSpeakerNamed(participant));
+            tellInStep(() -> events.onSpeakerNamed(participant));
         }
 
         @Override
         public void onTalking(List<String> participants) {
-            tell(() -> events.onTalking(participants));
+            tellInStep(() -> events.onTalking(participants));
+        }
+
+        @Override
+        public boolean wantsMessages() {
+            return events.wantsMessages();
+        }
+
+        @Override
+        public void onMessage(RoomMessage message) {
+            ifPresent(() -> playback.offer(message, System.nanoTime()));
+        }
+
+        @Override
+        public void onMessagesMissed(MessageSender sender, long count) {
+            ifPresent(() -> playback.onMissed(sender, count, System.nanoTime()));
+        }
+
+        @Override
+        public void onVouched(MessageSender sender, long untilNs) {
+            playback.onVouched(sender, untilNs);
+        }
+
+        @Override
+        public boolean wantsListenerCount() {
+            return events.wantsListenerCount();
+        }
+
+        @Override
+        public void onListenerCount(int listeners) {
+            tell(() -> events.onListenerCount(listeners));
         }
 
         @Override
@@ -299,13 +427,25 @@ public final class Player implements AutoCloseable {
 
         @Override
         public void onSpeaker(SpeakerState speaker) {
-            tell(() -> events.onSpeaker(speaker));
+            tellInStep(() -> events.onSpeaker(speaker));
         }
 
         private void offer(Frame frame, long arrivedNs) {
-            if (equals(stay)) {
-                buffer.offer(frame, arrivedNs);
+            ifPresent(() -> playback.offer(frame, arrivedNs));
+        }
+
+        /** Under the playback's lock, so that nothing of a room that was left can follow {@link #dropUnplayed}. */
+        private void ifPresent(Runnable offer) {
+            synchronized (playback) {
+                if (equals(stay)) {
+                    offer.run();
+                }
             }
+        }
+
+        /** Runs an event when the delayed sound has come this far. */
+        private void tellInStep(Runnable event) {
+            ifPresent(() -> playback.inStep(unlessDropped(event), System.nanoTime()));
         }
 
         private void tell(Runnable event) {

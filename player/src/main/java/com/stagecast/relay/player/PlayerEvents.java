@@ -6,7 +6,7 @@ import com.stagecast.relay.sdk.listen.ListenerState;
 import java.util.List;
 
 /** What a player tells its application, on one thread that is not the sound's. An exception from here is logged, and costs only that event. */
-public interface PlayerEvents {
+public interface PlayerEvents extends MessageEvents {
     /** As for a listener, except that an expired token ends the player only if its source gives no newer one. */
     default void onState(ListenerState state, Cause cause) {}
 

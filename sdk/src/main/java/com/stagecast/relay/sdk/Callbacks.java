@@ -122,6 +122,11 @@ abstract class Callbacks {
         }
 
         @Override
+        public void onVouched(MessageSender sender, long untilNs) {
+            call("onVouched", () -> application.onVouched(sender, untilNs));
+        }
+
+        @Override
         public boolean wantsListenerCount() {
             return wantsListenerCount;
         }

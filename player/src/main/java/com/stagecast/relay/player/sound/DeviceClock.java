@@ -30,6 +30,12 @@ final class DeviceClock {
         return usualLagNs;
     }
 
+    /** The times that it is given jump ahead by this much. Returns about when the next block starts. */
+    long skip(long ns) {
+        nextNs += ns;
+        return nextNs;
+    }
+
     long startOf(int samples, long nowNs) {
         long startNs = hasStoodStill(nowNs) ? nowNs : Math.min(nowNs, nextNs);
         if (started && nowNs - nextNs < Timing.MAX_AGE_NS) {

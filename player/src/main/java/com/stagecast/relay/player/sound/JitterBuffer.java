@@ -1,5 +1,6 @@
 package com.stagecast.relay.player.sound;
 
+import com.stagecast.relay.protocol.message.MessageSender;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.sdk.listen.FrameUse;
 import com.stagecast.relay.sdk.listen.Voice;
@@ -51,7 +52,9 @@ public final class JitterBuffer {
 
     /** Takes the next frame of one voice. */
     public synchronized void offer(Voice voice, Frame frame, long nowNs) {
-        offer(channelOf(frame.grant()).track, frame, voice, nowNs);
+        VoiceChannel channel = channelOf(frame.grant());
+        channel.name = voice.participant().isEmpty() ? channel.name : voice.participant();
+        offer(channel.track, frame, voice, nowNs);
     }
 
     public synchronized void read(short[] block, long nowNs) {
@@ -71,6 +74,23 @@ public final class JitterBuffer {
         if (hasChanged) {
             noteTalking();
         }
+    }
+
+    /** The times that it is given jump ahead by this much, and the sound in between is left out. */
+    synchronized void skip(long ns) {
+        long blockNs = clock.skip(ns);
+        stream.skipTo(blockNs);
+        voices.forEach(voice -> voice.track.skipTo(blockNs));
+    }
+
+    /** As {@link TrackBuffer#playedAtNs}, on the sender's own track, or for the backend on that of the newest frame. */
+    synchronized long playedAtNs(MessageSender sender, long captureNs, long transitNs) {
+        TrackBuffer track = sender.isBackend() ? newest : stream;
+        for (int i = 0; i < voices.size() && !sender.isBackend() && !newest.equals(stream); i++) {
+            track = voices.get(i).name.equals(sender.participant()) ? voices.get(i).track : track;
+        }
+        long playedNs = track.playedAtNs(captureNs, transitNs);
+        return playedNs == TrackBuffer.NOT_YET ? playedNs : playedNs + clock.lagNs();
     }
 
     /** The voices that are talking in the block that was read last, by name. It is the same list until that changes. */

@@ -16,6 +16,9 @@ final class TrackBuffer {
     static final int BLOCK = Pcm.samplesIn(10 * Timing.MS);
     private static final long HALF_BLOCK_NS = Pcm.nsOf(BLOCK / 2);
 
+    /** In place of the time at which a moment is played, while earlier sound still waits. */
+    static final long NOT_YET = Long.MAX_VALUE;
+
     /** A frame is decoded up to a block sooner or later than it is due, on top of what stretching leaves alone. */
     private static final long SLACK_NS = Pcm.nsOf(BLOCK);
 
@@ -41,6 +44,10 @@ final class TrackBuffer {
     private long concealedNs;
     private long delayNs;
     private @Nullable Voice voice;
+    private long readingNs;
+
+    /** As {@link #delayNs}, on the device's clock. */
+    private long lagNs;
 
     private record Waiting(Frame frame, @Nullable Voice voice, long dueNs) {}
 
@@ -67,6 +74,7 @@ final class TrackBuffer {
             madeUpSinceLastNs += Pcm.nsOf(BLOCK);
             return false;
         }
+        readingNs = blockNs;
         while (pcm.samples < BLOCK) {
             dropExpired(nowNs + Pcm.nsOf(pcm.samples));
             Waiting next = waiting.peek();
@@ -89,7 +97,32 @@ final class TrackBuffer {
         playout = new Playout(RESERVE_NS);
         waiting.clear();
         last = null;
+        lagNs = 0;
         dropSound();
+    }
+
+    /** Drops the sound that was due before this time on the device's clock. */
+    void skipTo(long blockNs) {
+        dropSound();
+        while (!waiting.isEmpty() && waiting.element().dueNs < blockNs - HALF_BLOCK_NS) {
+            waiting.remove();
+        }
+    }
+
+    /**
+     * When the sound of this moment is played, on the device's clock. If there is none so far, that is when a frame would be played
+     * that took {@code transitNs} to come, which leaves time for one that is on its way.
+     */
+    long playedAtNs(long captureNs, long transitNs) {
+        Waiting next = waiting.peek();
+        if (next != null && next.frame.captureNs() <= captureNs) {
+            return NOT_YET;
+        } else if (last != null && captureNs < last.captureNs() + last.durationUs() * 1000L) {
+            return captureNs + lagNs;
+        } else if (next != null) {
+            return captureNs + next.dueNs - next.frame.captureNs();
+        }
+        return captureNs + Math.min(Timing.MAX_AGE_NS, Math.max(lagNs, transitNs + RESERVE_NS + SLACK_NS));
     }
 
     /** Whether its frames have rough copies of those before them. */
@@ -164,6 +197,7 @@ final class TrackBuffer {
         }
         playedNs += Pcm.nsOf(pcm.samples - start);
         delayNs = nowNs + Pcm.nsOf(start) - frame.captureNs();
+        lagNs = readingNs + Pcm.nsOf(start) - frame.captureNs();
         last = frame;
         madeUpSinceLastNs = 0;
         recoveredSinceLastNs = 0;

@@ -12,6 +12,10 @@ final class VoiceChannel {
 
     final long grant;
     final TrackBuffer track;
+
+    /** Its participant, as soon as any frame has said. */
+    String name = "";
+
     private String participant = "";
     private int factor;
     private boolean wasSounding;

@@ -18,12 +18,13 @@ final class Rehearsal {
     private static final int LOUDNESS = 8000;
     private static final List<byte[]> NOTE = hum(1500);
 
-    final JitterBuffer buffer = new JitterBuffer();
+    final RoomPlayback buffer = new RoomPlayback();
 
     /** For each 10 ms, the greatest value and the greatest step between two. */
     final List<Integer> peaks = new ArrayList<>();
 
     final List<Integer> steps = new ArrayList<>();
+    final List<Handed> handed = new ArrayList<>();
     long nowNs = START_NS;
     long longestDelayNs;
 
@@ -31,6 +32,8 @@ final class Rehearsal {
     private int lastValue;
 
     private record Arrival(Frame frame, long atNs) {}
+
+    record Handed(Delivery delivery, long atNs) {}
 
     static Frame frame(int number) {
         return frame(number, NOTE.get(number));
@@ -69,6 +72,9 @@ final class Rehearsal {
             for (int i = 0; i < blocksAtOnce; i++) {
                 buffer.read(block, nowNs);
                 hear(block);
+            }
+            for (Delivery next; (next = buffer.pollDelivery(nowNs)) != null; ) {
+                handed.add(new Handed(next, nowNs));
             }
             longestDelayNs = Math.max(longestDelayNs, buffer.stats().delayNs());
         }

@@ -105,6 +105,10 @@ public record RoomMessage(
         return new RoomMessage(by.sender(), number, sentNs, captureNs, topic, data, retain, untilNs);
     }
 
+    public RoomMessage expiringAt(long untilNs) {
+        return new RoomMessage(sender, number, sentNs, captureNs, topic, data, retain, untilNs);
+    }
+
     @Override
     public Writer write(Writer out, long stampNs) {
         int capture = !hasCapture() ? 0 : captureNs <= sentNs ? CAPTURED_BEFORE : CAPTURED_AFTER;

@@ -2,6 +2,7 @@ package com.stagecast.relay.protocol.speak;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record OutgoingMessage(
         String topic, byte[] data, @Nullable Long captureNs, boolean retain) {
-    public static final int MAX_TOPIC_BYTES = 64;
-    public static final int MAX_DATA_BYTES = 1024;
-    public static final long LIFE_NS = 5 * Timing.SECOND;
-    static final long OLDEST_CAPTURE_NS = 3600 * Timing.SECOND;
+    private static final long OLDEST_CAPTURE_NS = 3600 * Timing.SECOND;
 
     public OutgoingMessage {
         Objects.requireNonNull(topic, "topic");
@@ -48,14 +46,16 @@ public record OutgoingMessage(
 
     /** Why no room would take it, or null. */
     public @Nullable SendResult flaw(long nowNs) {
-        if (data.length > MAX_DATA_BYTES) {
+        if (data.length > RoomMessage.MAX_DATA_BYTES) {
             return SendResult.TOO_LARGE;
         }
-        if (topic.isEmpty() || topic.getBytes(UTF_8).length > MAX_TOPIC_BYTES || topic.startsWith("stagecast.")) {
+        try {
+            RoomMessage.check(topic, data);
+        } catch (IllegalArgumentException e) {
             return SendResult.BAD_TOPIC;
         }
-        boolean isOnOurClock =
-                captureNs == null || (captureNs >= nowNs - OLDEST_CAPTURE_NS && captureNs <= nowNs + LIFE_NS);
+        boolean isOnOurClock = captureNs == null
+                || (captureNs >= nowNs - OLDEST_CAPTURE_NS && captureNs <= nowNs + RoomMessage.LIFE_NS);
         return isOnOurClock ? null : SendResult.BAD_TIME;
     }
 }

@@ -27,7 +27,13 @@ public final class SleepWatch {
 
     /** Whether the device may have slept since the last call. A wall clock that is set forward looks the same. */
     public boolean mayHaveSlept() {
-        return stepMs() > TOLERANCE_MS;
+        return sleptNs() > 0;
+    }
+
+    /** The same, with the length of that sleep, or 0. */
+    public long sleptNs() {
+        long stepMs = stepMs();
+        return stepMs > TOLERANCE_MS ? stepMs * Timing.MS : 0;
     }
 
     /** Whether the wall clock has been set, in either direction, since the last call. */

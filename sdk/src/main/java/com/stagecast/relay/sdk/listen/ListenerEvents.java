@@ -73,6 +73,9 @@ public interface ListenerEvents {
     /** So many of the sender's messages, from this place in its order, could not be had within 5 s. */
     default void onMessagesMissed(MessageSender sender, long count) {}
 
+    /** For an application that holds messages back: all of this speaker's may now be handed over until this later time. */
+    default void onVouched(MessageSender sender, long untilNs) {}
+
     /** Whether {@link #onListenerCount} is wanted. It is asked once. */
     default boolean wantsListenerCount() {
         return false;

@@ -1,6 +1,7 @@
 package com.stagecast.relay.sdk.speak;
 
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.speak.MessageRate;
 import com.stagecast.relay.protocol.speak.OutgoingMessage;
 import com.stagecast.relay.protocol.speak.SendResult;
@@ -173,7 +174,7 @@ final class Outbox {
         long nowNs = env.nowNs();
         long nextNs = Long.MAX_VALUE;
         for (Entry entry : new ArrayList<>(entries)) {
-            if (nowNs >= entry.send.sentNs() + OutgoingMessage.LIFE_NS) {
+            if (nowNs >= entry.send.sentNs() + RoomMessage.LIFE_NS) {
                 entries.remove(entry);
                 entry.tell(SendResult.UNCONFIRMED);
             } else {
