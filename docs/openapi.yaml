@@ -148,6 +148,64 @@ paths:
         "200": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/rooms/{room}/messages:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    post:
+      operationId: SendMessage
+      summary: Send a message to a room's listeners
+      description: It needs level 2. Past the room's or the cluster's rate, the answer is 429 `rate_limited`, and this try has sent nothing.
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [topic]
+              properties:
+                topic: { type: string, description: "1 to 64 bytes of UTF-8. It cannot start with `stagecast.`" }
+                text: { type: string, default: "", description: "The data, up to 1,024 bytes as UTF-8." }
+                binary: { type: string, contentEncoding: base64, default: "", description: "The data, up to 1,024 bytes, in place of `text`." }
+                capture_at_ms: { type: integer, default: 0, description: "The Unix time of the sound that it goes with, from 60 s ago to 5 s ahead. 0 means none." }
+                retain: { type: boolean, default: false, description: "Those who join later get it too. With no data, it clears the topic." }
+      responses:
+        "201":
+          description: Committed, and on its way.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  number: { type: integer, description: "Its place among the backend's messages to this room, from 1. A restore of the registry starts the numbers again." }
+                  sent_at_ms: { type: integer, description: Unix time on the relay's clock. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/retained:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    get:
+      operationId: ListRetained
+      summary: List the values that a room retains from its backend, oldest first
+      responses:
+        "200":
+          description: All of them.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  messages:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        topic: { type: string }
+                        text: { type: string, description: "The data, if it is UTF-8." }
+                        binary: { type: string, contentEncoding: base64, description: "The data, if it is not." }
+                        number: { type: integer }
+                        sent_at_ms: { type: integer }
+                        capture_at_ms: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/rooms/{room}/speakers:
     parameters: [{ $ref: "#/components/parameters/Room" }]
     get:
@@ -800,7 +858,7 @@ components:
               error:
                 type: string
                 enum: [invalid, unauthenticated, forbidden, not_found, already_exists, grant_changed, request_id_reused,
-                  conflict, limit_reached, overloaded, unavailable, barrier_pending, answer_forgotten, revision_changed]
+                  conflict, limit_reached, overloaded, unavailable, barrier_pending, answer_forgotten, revision_changed, rate_limited]
               message: { type: string }
               retryable: { type: boolean }
 

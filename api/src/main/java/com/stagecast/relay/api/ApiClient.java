@@ -192,11 +192,13 @@ public final class ApiClient implements Operations, AutoCloseable {
             });
         }
 
-        /** A token is checked by one member alone, so its refusal says nothing of a copy that another has taken. */
+        /** A token or a rate is checked by one member alone, so its refusal says nothing of a copy that another has taken. */
         private Answer<A> unlessInDoubt(Answer<A> result) {
             if (request instanceof Write
                     && result instanceof Answer.Failed<A>(Problem problem, String message)
-                    && (problem == Problem.UNAUTHENTICATED || problem == Problem.FORBIDDEN)
+                    && (problem == Problem.UNAUTHENTICATED
+                            || problem == Problem.FORBIDDEN
+                            || problem == Problem.RATE_LIMITED)
                     && inDoubt.decrementAndGet() > 0) {
                 return unavailable(
                         "one copy of the request may have been applied, and another was refused: " + message);

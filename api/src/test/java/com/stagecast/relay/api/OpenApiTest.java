@@ -137,7 +137,8 @@ class OpenApiTest {
     }
 
     private static String jsonType(JavaType type) {
-        if (type.isEnumType() || List.of(String.class, Address.class).contains(type.getRawClass())) {
+        if (type.isEnumType()
+                || List.of(String.class, Address.class, byte[].class).contains(type.getRawClass())) {
             return "string";
         }
         if (type.isCollectionLikeType()) {

@@ -3,6 +3,7 @@ package com.stagecast.relay.cli;
 import com.stagecast.relay.cli.admin.ClusterCommand;
 import com.stagecast.relay.cli.admin.EventsCommand;
 import com.stagecast.relay.cli.admin.FloorCommand;
+import com.stagecast.relay.cli.admin.MessageCommand;
 import com.stagecast.relay.cli.admin.RecordingCommand;
 import com.stagecast.relay.cli.admin.RoomCommand;
 import com.stagecast.relay.cli.admin.StageCommand;
@@ -53,6 +54,7 @@ public final class Main {
             RoomCommand.class,
             FloorCommand.class,
             StageCommand.class,
+            MessageCommand.class,
             RecordingCommand.class,
             EventsCommand.class,
             WebhookCommand.class,

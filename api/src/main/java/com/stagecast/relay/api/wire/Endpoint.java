@@ -178,6 +178,7 @@ public record Endpoint(
         return Map.<Class<?>, String>of(
                         String.class, "a string",
                         List.class, "a list of the names that it takes",
+                        byte[].class, "a string in base64",
                         boolean.class, "true or false",
                         Address.class, "an IP address and a port, such as 10.0.0.7:7000")
                 .getOrDefault(type, "a whole number within its range");

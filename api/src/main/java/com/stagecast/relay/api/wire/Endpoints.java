@@ -50,6 +50,9 @@ public final class Endpoints {
                     .withDefaults(ANY_FLOOR),
             Endpoint.of("PUT /v1/rooms/{room}/stage", Write.SetStage.class, RoomInfo.class)
                     .withDefaults(ANY_FLOOR),
+            Endpoint.of("POST /v1/rooms/{room}/messages", Write.SendMessage.class, Write.Sent.class)
+                    .withDefaults(Map.of("text", "", "binary", "", "capture_at_ms", 0, "retain", false)),
+            Endpoint.of("GET /v1/rooms/{room}/retained", Read.ListRetained.class, Read.Retained.class),
             Endpoint.of("GET /v1/rooms/{room}/speakers", Read.ListSpeakers.class, Read.SpeakerPage.class)
                     .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}/counts", Read.GetCounts.class, Read.Counts.class),

@@ -5,7 +5,7 @@ import com.stagecast.relay.control.ops.Problem;
 /** The body of every response that is not a success. */
 public record ErrorBody(Problem error, String message, boolean retryable) {
     public ErrorBody(Problem error, String message) {
-        this(error, message, error.isRetryable());
+        this(error, message, error.isRetryable() || error == Problem.RATE_LIMITED);
     }
 
     public int status() {
@@ -16,6 +16,7 @@ public record ErrorBody(Problem error, String message, boolean retryable) {
             case NOT_FOUND -> 404;
             case ALREADY_EXISTS, GRANT_CHANGED, REVISION_CHANGED, CONFLICT, LIMIT_REACHED -> 409;
             case REQUEST_ID_REUSED, ANSWER_FORGOTTEN -> 422;
+            case RATE_LIMITED -> 429;
             case OVERLOADED, UNAVAILABLE, BARRIER_PENDING -> 503;
         };
     }

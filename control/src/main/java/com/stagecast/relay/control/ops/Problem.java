@@ -24,7 +24,9 @@ public enum Problem implements Tagged {
     /** A write under this request id was applied or refused, but its answer is no longer kept. Only a read tells which. */
     ANSWER_FORGOTTEN(12),
     /** The revision of the stage, the recording or the drains is not the expected one. */
-    REVISION_CHANGED(13);
+    REVISION_CHANGED(13),
+    /** A message came too soon after others. This try sent nothing, and left its request id unused. */
+    RATE_LIMITED(14);
 
     private final int tag;
 

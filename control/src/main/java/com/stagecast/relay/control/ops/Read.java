@@ -55,6 +55,9 @@ public sealed interface Read<A> extends Request<A> {
     /** Recordings, newest first, of one room or, with the empty name, of all. They start below an id, or with 0 at the newest. */
     record ListRecordings(String room, long before, int limit) implements Read<RecordingPage> {}
 
+    /** The values that a room retains from its backend, the oldest first. */
+    record ListRetained(String room) implements Read<Retained> {}
+
     record GetCluster() implements Read<ClusterInfo> {}
 
     record ListWebhooks() implements Read<Webhooks> {}
@@ -163,6 +166,12 @@ public sealed interface Read<A> extends Request<A> {
 
     /** {@code next} is where the next page starts before, or 0 on the last page. */
     record RecordingPage(List<RecordingInfo> recordings, long next) {}
+
+    record Retained(List<RetainedMessage> messages) {}
+
+    /** It has text if its data is UTF-8, and otherwise binary. */
+    @SuppressWarnings("ArrayRecordComponent") // it is only shown
+    record RetainedMessage(String topic, String text, byte[] binary, long number, long sentAtMs, long captureAtMs) {}
 
     record Webhooks(List<Webhook> webhooks) {}
 

@@ -1,11 +1,14 @@
 package com.stagecast.relay.control.ops;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Places;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.level.Levels;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
 import java.net.URI;
@@ -14,7 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** The limits on requests that hold whatever the registry's state. They keep each command within one datagram. */
+/** The limits on requests that hold whatever the registry's state. They keep each command but a message within one datagram. */
 public final class RequestChecks {
     public static final int MAX_PAGE = 1000;
     public static final int MAX_LISTENER_PAGE = 200;
@@ -66,6 +69,7 @@ public final class RequestChecks {
                         Names.room(r.room()),
                         r.after().isEmpty() ? "" : Names.participant(r.after()),
                         limit(r.limit(), MAX_PAGE));
+            case Read.ListRetained r -> new Read.ListRetained(Names.room(r.room()));
             case Read.GetCounts r -> new Read.GetCounts(Names.room(r.room()));
             case Read.GetQuality r -> new Read.GetQuality(Names.room(r.room()));
             case Read.GetAssignment r ->
@@ -131,6 +135,7 @@ public final class RequestChecks {
                 new Write.RevokeFloor(Names.room(w.room()), grant(w.expectedGrant()), revision(w.expectedRevision()));
             case Write.RemoveParticipant w ->
                 new Write.RemoveParticipant(Names.room(w.room()), person(w.participant()));
+            case Write.SendMessage w -> message(w);
             case Write.PutNode w -> new Write.PutNode(node(w.node()));
             case Write.RemoveNode w -> new Write.RemoveNode(Names.node(w.name()));
             case Write.PutCell w -> {
@@ -164,6 +169,16 @@ public final class RequestChecks {
             }
             case Write.RemoveWebhook w -> new Write.RemoveWebhook(webhook(w.name()));
         };
+    }
+
+    private static Write.SendMessage message(Write.SendMessage given) {
+        require(given.text().isEmpty() || given.binary().length == 0, "a message has text or binary, and not both");
+        require(UTF_8.newEncoder().canEncode(given.text()), "a message's text is broken Unicode");
+        require(given.captureAtMs() >= 0, "capture_at_ms cannot be negative");
+        byte[] data = given.data();
+        RoomMessage.check(given.topic(), data);
+        return new Write.SendMessage(
+                Names.room(given.room()), given.topic(), "", data, given.captureAtMs(), given.retain());
     }
 
     private static String person(String name) {

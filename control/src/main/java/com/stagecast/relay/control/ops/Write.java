@@ -1,9 +1,13 @@
 package com.stagecast.relay.control.ops;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.protocol.wire.Tagged;
+import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change to the registry. A write to a room answers with the room as that write left it. */
 public sealed interface Write<A> extends Request<A> {
@@ -141,6 +145,58 @@ public sealed interface Write<A> extends Request<A> {
 
     /** Unseats a participant, takes the floor from them, and voids the tokens that they have for the room. */
     record RemoveParticipant(String room, String participant) implements OfRoom {}
+
+    /**
+     * Sends a message to a room's listeners. Its data is given as text or as binary, and the other is empty.
+     *
+     * @param captureAtMs the Unix time of the sound that it goes with, or 0
+     * @param retain whether those who join later get it too. With no data, that clears the topic
+     */
+    @SuppressWarnings("ArrayRecordComponent") // it is compared by its contents
+    record SendMessage(String room, String topic, String text, byte[] binary, long captureAtMs, boolean retain)
+            implements Write<Sent> {
+        public SendMessage(String room, String topic, String text) {
+            this(room, topic, text, new byte[0], 0, false);
+        }
+
+        public SendMessage(String room, String topic, byte[] binary) {
+            this(room, topic, "", binary.clone(), 0, false);
+        }
+
+        public SendMessage capturedAt(long unixMs) {
+            return new SendMessage(room, topic, text, binary, unixMs, retain);
+        }
+
+        public SendMessage retained() {
+            return new SendMessage(room, topic, text, binary, captureAtMs, true);
+        }
+
+        public byte[] data() {
+            return text.isEmpty() ? binary : text.getBytes(UTF_8);
+        }
+
+        /** What it counts for against its room's limit. */
+        public int bytes() {
+            return topic.getBytes(UTF_8).length + data().length;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof SendMessage that && parts().equals(that.parts());
+        }
+
+        @Override
+        public int hashCode() {
+            return parts().hashCode();
+        }
+
+        private List<Object> parts() {
+            return List.of(room, topic, text, ByteBuffer.wrap(binary), captureAtMs, retain);
+        }
+    }
+
+    /** A room's messages are numbered from 1, and again after a restore of the registry. The time is the relay's. */
+    record Sent(long number, long sentAtMs) {}
 
     /** Adds a node, and its cell if that is new, or changes the address, place or seats of one. */
     record PutNode(Node node) implements Write<Change> {}

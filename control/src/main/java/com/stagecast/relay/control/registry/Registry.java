@@ -29,6 +29,7 @@ import com.stagecast.relay.control.registry.fencing.Leases;
 import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.control.registry.fleet.Lapses;
 import com.stagecast.relay.control.registry.log.Proposer;
+import com.stagecast.relay.control.registry.message.MessageFeed;
 import com.stagecast.relay.control.registry.placement.Coverage;
 import com.stagecast.relay.control.registry.placement.Distances;
 import com.stagecast.relay.control.registry.placement.Placer;
@@ -58,6 +59,7 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.fence.FenceMessage;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -101,6 +103,7 @@ public final class Registry implements Machine, Operations {
     private final Distances distances;
     private final Barrier barrier;
     private final CheckpointKeeper checkpoints;
+    private final MessageFeed messages;
     private final BrokerWatch brokers;
     private final Admissions admissions;
     private final ToLeader toLeader;
@@ -150,6 +153,7 @@ public final class Registry implements Machine, Operations {
                 new Decisions(
                         context,
                         mesh.catalog(),
+                        mesh.clock(),
                         log,
                         new Placer(mesh.catalog(), state.placement(), distances),
                         turnout,
@@ -165,7 +169,7 @@ public final class Registry implements Machine, Operations {
         lostRemovals = new LostRemovals(env, context.keys(), mesh.catalog(), proposer::propose);
         Spread spread = new Spread(mesh.catalog(), voters, brokers);
         admissions = new Admissions(env, mesh, spread);
-        toLeader = new ToLeader(context, mesh, state, log, lineage, proposer, admissions, this::onOverload);
+        toLeader = new ToLeader(context, mesh, state, log, lineage, proposer, admissions, this::onRefusal);
         survey = new CellSurvey(env, mesh, rolls::mayBeFed);
         raises = new Raises(context, mesh, survey);
         Judge judge = new Judge(env, mesh, state, survey, voters, rolls, franchise, warden);
@@ -216,6 +220,8 @@ public final class Registry implements Machine, Operations {
         mesh.feed().onKeptRemoval((from, removed) -> lostRemovals.onReport(from.role(), from.cell(), removed));
         checkpoints = new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited);
         mesh.on(Topic.CHECKPOINTS, checkpoints::onMessage);
+        messages = new MessageFeed(env, mesh, state.messages());
+        mesh.on(Topic.MESSAGES, messages::onMessage);
         mesh.on(Topic.COUNTS, turnout::onMessage);
         mesh.on(Topic.RECORDING, recorders::onMessage);
         mesh.on(Topic.CENSUS, rolls::onMessage);
@@ -292,6 +298,11 @@ public final class Registry implements Machine, Operations {
                             Problem.CONFLICT,
                             "this cluster is not new: its nodes have had a catalog. If the registry has lost it, use `stagecast records restore`");
                 case Write.RaiseLevel raise -> calls.write(requestId, raise, raises.inquiryInto(raise), answer);
+                // This member may not have heard of the raise yet.
+                case Write.SendMessage message
+                when !catalog().hasLevel(Levels.MESSAGES) ->
+                    calls.catchUp(caughtUp ->
+                            sendOnceRaised(caughtUp, () -> writes.write(requestId, message, answer), answer));
                 case Write<?> write -> writes.write(requestId, write, answer);
                 case Read<?> read -> calls.catchUp(caughtUp -> read(read, takenNs, caughtUp, answer));
             }
@@ -332,7 +343,7 @@ public final class Registry implements Machine, Operations {
         throttle.onTick();
         stewardship.handOverIfTooSlow(now);
         next = Math.min(next, Math.min(enrolment.onTick(now), checkpoints.onTick(now)));
-        next = Math.min(next, reads.onTick(now));
+        next = Math.min(next, Math.min(reads.onTick(now), messages.onTick(now)));
         next = Math.min(next, raises.onTick(now));
         next = Math.min(next, survey.onTick(now));
         next = Math.min(next, turnout.onTick(now, emptyRooms.awaitsProof(now)));
@@ -407,6 +418,19 @@ public final class Registry implements Machine, Operations {
         }
     }
 
+    private void sendOnceRaised(Answer<Object> caughtUp, Runnable send, Consumer<Answer<Object>> done) {
+        if (caughtUp instanceof Answer.Failed<Object>) {
+            done.accept(caughtUp);
+            return;
+        }
+        try {
+            state.messages().requireLevel();
+            send.run();
+        } catch (RefusedException e) {
+            done.accept(e.toAnswer());
+        }
+    }
+
     private void read(Read<?> read, long takenNs, Answer<Object> caughtUp, Consumer<Answer<Object>> done) {
         if (caughtUp instanceof Answer.Failed<Object>) {
             done.accept(caughtUp);
@@ -425,8 +449,8 @@ public final class Registry implements Machine, Operations {
         }
     }
 
-    private void onOverload(long nonce) {
-        calls.onOverload(nonce);
+    private void onRefusal(long nonce, Answer.Failed<?> refusal) {
+        calls.onRefusal(nonce, refusal);
     }
 
     private void onFence(Link from, FenceMessage message) {
@@ -490,6 +514,7 @@ public final class Registry implements Machine, Operations {
         public void onApplied() {
             hasProgressed = true;
             env.counters().get("rooms").set(catalog().rooms().size());
+            env.counters().get("retained_bytes").set(state.messages().weight());
             env.counters().get("barriers_pending").set(state.fences().all().size());
             env.counters()
                     .get("slots_vacant")

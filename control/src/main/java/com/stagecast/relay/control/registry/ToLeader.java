@@ -1,9 +1,13 @@
 package com.stagecast.relay.control.registry;
 
+import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
+import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.calls.Admissions;
 import com.stagecast.relay.control.registry.calls.Calls;
+import com.stagecast.relay.control.registry.calls.MessageLimits;
+import com.stagecast.relay.control.registry.calls.Throttle;
 import com.stagecast.relay.control.registry.drain.Turnstile;
 import com.stagecast.relay.control.registry.log.Proposer;
 import com.stagecast.relay.control.registry.recovery.Lineage;
@@ -18,12 +22,14 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
-import java.util.function.LongConsumer;
+import com.stagecast.relay.protocol.wire.Writer;
+import java.util.function.Consumer;
 
 /** A call's way from the member that took it into the leader's log, and back if the leader has no time for it. */
 final class ToLeader implements Calls.Leader {
@@ -36,6 +42,11 @@ final class ToLeader implements Calls.Leader {
     private static final long LONGEST_GATHER_NS = 5 * Timing.MS;
     private static final long REFUSE_EVERY_NS = 20 * Timing.MS;
 
+    /** Behind its topic and its kind. */
+    private static final int LONGEST_OFFER_BYTES = Datagram.MAX_MESSAGE_BYTES - 2;
+
+    private static final Answer.Failed<?> OVERLOAD = new Answer.Failed<>(Problem.OVERLOADED, Throttle.WHY);
+
     private final NodeContext context;
     private final Env env;
     private final Mesh mesh;
@@ -45,9 +56,12 @@ final class ToLeader implements Calls.Leader {
     private final Proposer proposer;
     private final Admissions admissions;
     private final Turnstile turnstile;
-    private final LongConsumer onOverload;
+    private final MessageLimits messageLimits;
+    private final LongOffers longOffers = new LongOffers();
+    private final Refusals onRefusal;
     private final Batches offers = new Batches(Topic.PROPOSAL);
     private final Batches refusals = new Batches(Topic.PROPOSAL);
+    private final Writer offer = new Writer();
     private long offerAtNs;
     private long refuseAtNs;
     private String leader = "";
@@ -55,7 +69,10 @@ final class ToLeader implements Calls.Leader {
 
     private enum Kind implements Tagged {
         OFFER(0),
-        OVERLOAD(1);
+        OVERLOAD(1),
+        PART_OF_OFFER(2),
+        /** Of a message, with its reason. */
+        REFUSAL(3);
 
         private final int tag;
 
@@ -69,7 +86,11 @@ final class ToLeader implements Calls.Leader {
         }
     }
 
-    /** @param onOverload takes the nonce of a call of this member's that the leader has refused */
+    interface Refusals {
+        void accept(long nonce, Answer.Failed<?> refusal);
+    }
+
+    /** @param onRefusal takes the calls of this member's that the leader has refused */
     ToLeader(
             NodeContext context,
             Mesh mesh,
@@ -78,7 +99,7 @@ final class ToLeader implements Calls.Leader {
             Lineage lineage,
             Proposer proposer,
             Admissions admissions,
-            LongConsumer onOverload) {
+            Refusals onRefusal) {
         this.context = context;
         this.mesh = mesh;
         this.state = state;
@@ -86,8 +107,9 @@ final class ToLeader implements Calls.Leader {
         this.lineage = lineage;
         this.proposer = proposer;
         this.admissions = admissions;
-        this.onOverload = onOverload;
+        this.onRefusal = onRefusal;
         env = context.env();
+        messageLimits = new MessageLimits(env, state);
         turnstile = new Turnstile(env, state, proposer);
     }
 
@@ -123,17 +145,25 @@ final class ToLeader implements Calls.Leader {
             mesh.links(Role.REGISTRY).forEach(member -> forward(command, version, member));
             found();
         } else if (leading) {
-            admit(command, version, onOverload);
+            admit(command, version, onRefusal);
         } else if (link != null) {
             forward(command, version, link);
         }
     }
 
     private void forward(Command command, long version, Link member) {
-        boolean beginsNext = offers.add(member, out -> {
-            Command.write(out.choice(Kind.OFFER), command);
-            out.varint(version);
-        });
+        Command.write(offer.clear(), command);
+        offer.varint(version);
+        if (command instanceof Command.Call call && offer.length() > LONGEST_OFFER_BYTES) {
+            LongOffers.split(call.nonce(), offer)
+                    .forEach(part -> send(member, out -> part.write(out.choice(Kind.PART_OF_OFFER))));
+        } else {
+            send(member, out -> out.choice(Kind.OFFER).raw(offer.array(), 0, offer.length()));
+        }
+    }
+
+    private void send(Link member, Consumer<Writer> write) {
+        boolean beginsNext = offers.add(member, write);
         if (beginsNext) {
             offerAtNs = env.nowNs() + LONGEST_GATHER_NS;
         }
@@ -202,7 +232,13 @@ final class ToLeader implements Calls.Leader {
         while (in.remaining() > 0) {
             switch (in.choice(Kind.values())) {
                 case OFFER -> onOffer(from, Command.read(in), in.varint());
-                case OVERLOAD -> onOverload.accept(in.u64());
+                case PART_OF_OFFER -> {
+                    if (longOffers.join(LongOffers.Part.read(in)) instanceof Reader whole) {
+                        onOffer(from, Command.read(whole), whole.varint());
+                    }
+                }
+                case OVERLOAD -> onRefusal.accept(in.u64(), OVERLOAD);
+                case REFUSAL -> onRefusal.accept(in.u64(), new Answer.Failed<>(in.choice(Problem.values()), in.text()));
             }
         }
     }
@@ -215,16 +251,28 @@ final class ToLeader implements Calls.Leader {
             found();
         } else if (leading) {
             proposer.announceCommits(Calls.WRITE_TIMEOUT_NS);
-            admit(
-                    command,
-                    judgedAtVersion,
-                    nonce -> refusals.add(from, out -> out.choice(Kind.OVERLOAD).u64(nonce)));
+            admit(command, judgedAtVersion, (nonce, refusal) -> refusals.add(from, out -> write(out, nonce, refusal)));
         }
     }
 
-    private void admit(Command command, long judgedAtVersion, LongConsumer refuse) {
-        if (command instanceof Command.Call call) {
-            admissions.admit(call, () -> begin(call, judgedAtVersion), () -> refuse.accept(call.nonce()));
+    private static void write(Writer out, long nonce, Answer.Failed<?> refusal) {
+        if (refusal.equals(OVERLOAD)) {
+            out.choice(Kind.OVERLOAD).u64(nonce);
+        } else {
+            out.choice(Kind.REFUSAL).u64(nonce).choice(refusal.problem()).text(refusal.message());
+        }
+    }
+
+    private void admit(Command command, long judgedAtVersion, Refusals refuse) {
+        if (command instanceof Command.Call call && call.write() instanceof Write.SendMessage message) {
+            try {
+                messageLimits.admit(call.requestId(), message);
+                begin(call, judgedAtVersion);
+            } catch (RefusedException e) {
+                refuse.accept(call.nonce(), e.toAnswer());
+            }
+        } else if (command instanceof Command.Call call) {
+            admissions.admit(call, () -> begin(call, judgedAtVersion), () -> refuse.accept(call.nonce(), OVERLOAD));
         } else {
             begin(command, judgedAtVersion);
         }

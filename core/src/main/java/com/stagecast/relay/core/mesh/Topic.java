@@ -52,7 +52,9 @@ public enum Topic implements Tagged {
     /** Stages that need a mix and have none, each as its id and whether that is for want of a place, from their broker to the registry. */
     UNMIXED(24),
     /** In which regions a room's people are, from its broker in lane A to the registry's leader. */
-    WHEREABOUTS(30);
+    WHEREABOUTS(30),
+    /** A backend's messages, between the registry and a broker. */
+    MESSAGES(31);
 
     private final int tag;
 

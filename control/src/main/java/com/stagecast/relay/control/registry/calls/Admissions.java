@@ -72,10 +72,8 @@ public final class Admissions {
     static boolean hasPriority(Catalog catalog, Write<?> write) {
         return switch (write) {
             case Write.CreateRoom create -> create.tier() == Tier.MAIN;
-            case Write.OfRoom ofRoom -> {
-                Room room = catalog.room(ofRoom.room());
-                yield room != null && room.isMain();
-            }
+            case Write.OfRoom ofRoom -> catalog.room(ofRoom.room()) instanceof Room room && room.isMain();
+            case Write.SendMessage message -> catalog.room(message.room()) instanceof Room room && room.isMain();
             default -> true;
         };
     }

@@ -58,6 +58,7 @@ public final class Calls {
     private final Throttle throttle;
     private final Leader leader;
     private final FenceWaits fenceWaits;
+    private final MessageLimits messageLimits;
 
     /** Every open call is in one of these two, which are in the order of their deadlines. */
     private final SequencedSet<Open> writes = new LinkedHashSet<>();
@@ -89,6 +90,7 @@ public final class Calls {
         final long deadlineNs;
         final Consumer<Answer<Object>> done;
         long offerAtNs;
+        int offers;
 
         /** The room under which the throttle counts it, while it does. */
         @Nullable
@@ -142,6 +144,7 @@ public final class Calls {
         this.judge = judge;
         this.barrier = barrier;
         this.leader = leader;
+        messageLimits = new MessageLimits(env, state);
         fenceWaits = new FenceWaits(state.fences());
     }
 
@@ -160,12 +163,24 @@ public final class Calls {
         writes.add(open);
         try {
             requireRoom(Admissions.hasPriority(state.catalog(), write) ? 2 * MAX_OPEN : MAX_OPEN);
+            if (write instanceof Write.SendMessage message) {
+                admit(id, message);
+            }
             keys.admit(id, write);
         } catch (RefusedException e) {
             finish(open, e.toAnswer());
             return;
         }
         begin(open, call, inquiry);
+    }
+
+    private void admit(UUID id, Write.SendMessage message) {
+        if (state.restoreBarrier().isUp()) { // no broker could pass it on
+            throw new RefusedException(
+                    Problem.UNAVAILABLE,
+                    "the registry " + state.restoreBarrier().trouble());
+        }
+        messageLimits.admit(id, message);
     }
 
     private void begin(Open open, Command.Call call, Judge.@Nullable Inquiry inquiry) {
@@ -251,12 +266,12 @@ public final class Calls {
         }
     }
 
-    /** The leader had no time for it. */
-    public void onOverload(long nonce) {
+    /** The leader has not logged it. If it was offered more than once, another copy may yet be applied. */
+    public void onRefusal(long nonce, Answer.Failed<?> refusal) {
         Open call = unapplied.remove(nonce);
         if (call != null) {
             stopWaiting(call, throttle::onRefused);
-            fail(call, Problem.OVERLOADED, Throttle.WHY);
+            fail(call, call.offers > 1 ? Problem.OVERLOADED : refusal.problem(), refusal.message());
         }
     }
 
@@ -270,6 +285,7 @@ public final class Calls {
         switch (result) {
             case Result.Refused(Problem problem, String message) -> fail(call, problem, message);
             case Result.Changed(long version) -> finish(call, new Answer.Ok<>(new Write.Change(version)));
+            case Result.Sent(long number, long atMs) -> finish(call, new Answer.Ok<>(new Write.Sent(number, atMs)));
             case Result.RoomIs(Room room, RoomInfo.Revisions revisions) -> {
                 call.answer = RoomInfo.of(asAnswered(writeOf(call), room), revisions);
                 if (writeOf(call) instanceof Write.CreateRoom && endedNames.isUnconfirmed(room.name())) {
@@ -436,6 +452,7 @@ public final class Calls {
     }
 
     private void offer(Open call) {
+        call.offers++;
         call.offerAtNs = env.nowNs() + OFFER_AGAIN_NS;
         unapplied.putLast(call.command.nonce(), call);
         // It has just been judged, or found not to be overtaken.

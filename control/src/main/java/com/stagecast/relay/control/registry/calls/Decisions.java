@@ -16,6 +16,7 @@ import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.ReplicatedLog;
+import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.protocol.wire.Role;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 public final class Decisions implements Proposer.Decider {
     private final NodeContext context;
     private final Catalog catalog;
+    private final ClusterClock clock;
     private final ReplicatedLog log;
     private final Rations rations;
     private final Placer placer;
@@ -34,6 +36,7 @@ public final class Decisions implements Proposer.Decider {
     public Decisions(
             NodeContext context,
             Catalog catalog,
+            ClusterClock clock,
             ReplicatedLog log,
             Placer placer,
             Turnout turnout,
@@ -42,6 +45,7 @@ public final class Decisions implements Proposer.Decider {
         this.turnout = turnout;
         this.context = context;
         this.catalog = catalog;
+        this.clock = clock;
         this.log = log;
         this.placer = placer;
         rations = new Rations(catalog, context.catalogLimitBytes());
@@ -92,6 +96,9 @@ public final class Decisions implements Proposer.Decider {
                         ? new Command.Totalled(call, 0, RoomTotals.UNSEEN)
                         : new Command.Totalled(call, room.id(), turnout.totalsOf(room, false));
             }
+            // Its life begins now, however long it has waited for a leader.
+            case Write.SendMessage _ ->
+                new Command.Call(call.nonce(), call.requestId(), clock.checkedWallMs(), call.write());
             case Write.PutNode _ -> new Command.ChangeNodes(call, false);
             case Write.RemoveNode(String name) ->
                 removal(call, node -> node.name().equals(name), log.fellows().lacks(name));

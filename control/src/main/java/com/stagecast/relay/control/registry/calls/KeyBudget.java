@@ -59,7 +59,7 @@ public final class KeyBudget {
         if (!state.wasUsed(id) && !fits(write)) {
             env.counters().dropped("too_many_request_ids").increment();
             throw new RefusedException(
-                    Problem.OVERLOADED,
+                    write instanceof Write.SendMessage ? Problem.RATE_LIMITED : Problem.OVERLOADED,
                     "the registry can remember the keys of " + Timing.SECOND / pace().costNs()
                             + " writes a second, and more have come. Nothing was done: send it again later");
         }
@@ -71,8 +71,14 @@ public final class KeyBudget {
             return false;
         }
         long leftNs = BURST_NS - Math.max(0, spentUntilNs - env.nowNs());
-        return !(write instanceof Write.OfRoom ofRoom)
-                || shares.take(ofRoom.room(), Math.max(leftNs, hasPriority ? MAIN_ROOMS_PART_NS : 0) / pace().costNs());
+        long leastNs = hasPriority ? MAIN_ROOMS_PART_NS : 0;
+        return switch (write) {
+            case Write.OfRoom ofRoom -> shares.take(ofRoom.room(), Math.max(leftNs, leastNs) / pace().costNs());
+            // Messages leave half of the burst to other writes, and so get only the ids that those do not need.
+            case Write.SendMessage message ->
+                shares.take(message.room(), Math.max(leftNs - BURST_NS / 2, leastNs) / pace().costNs());
+            default -> true;
+        };
     }
 
     /** A write has been applied, whichever member took it. Replaying a long log runs up no debt. */

@@ -25,7 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * that is applied raises that limit a little, so the leader stays busy and goes on refusing a few. Once it stops, the limit goes.
  */
 public final class Throttle {
-    static final String WHY =
+    public static final String WHY =
             "the registry has more writes than it can finish. Send this one again later, under the same key";
 
     private static final int LEAST_ROOMS = 32;

@@ -6,6 +6,7 @@ import com.stagecast.relay.control.ops.RefusedException;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.registry.load.Intake;
 import com.stagecast.relay.control.registry.recording.Recorders;
+import com.stagecast.relay.control.registry.state.BackendMessages;
 import com.stagecast.relay.control.registry.state.RegistryState;
 import com.stagecast.relay.control.registry.state.Webhooks;
 import com.stagecast.relay.control.registry.watch.CellSurvey;
@@ -17,6 +18,8 @@ import com.stagecast.relay.control.uplink.Question;
 import com.stagecast.relay.core.Keyring;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.level.NodeBuild;
+import com.stagecast.relay.core.message.BackendMessage;
+import com.stagecast.relay.core.message.Payload;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -123,6 +126,7 @@ public final class Reads {
             case Read.ListSpeakers r -> done.accept(overviews.speakers(room(r.room()), r.after(), r.limit()));
             case Read.ListEvents r -> done.accept(events(r));
             case Read.ListRecordings r -> done.accept(recorders.list(r));
+            case Read.ListRetained r -> done.accept(retained(r.room()));
             case Read.ListWebhooks _ -> done.accept(webhooks());
             case Read.GetCounts r ->
                 new ListenerReads(survey.until(latestNs, share)).counts(room(r.room()), doneAndPaid::accept);
@@ -183,6 +187,18 @@ public final class Reads {
             builds.add(replies);
             finish.run();
         });
+    }
+
+    private Read.Retained retained(String room) {
+        state.messages().requireLevel();
+        BackendMessages.Series series = state.messages().of(room(room).id());
+        List<Read.RetainedMessage> messages = new ArrayList<>();
+        for (BackendMessage each : series == null ? List.<BackendMessage>of() : series.retained()) {
+            Payload data = Payload.of(each.data());
+            messages.add(new Read.RetainedMessage(
+                    each.topic(), data.text(), data.binary(), each.number(), each.sentAtMs(), each.captureAtMs()));
+        }
+        return new Read.Retained(messages);
     }
 
     Read.Webhooks webhooks() {

@@ -190,6 +190,7 @@ final class CommandRules {
                             w.participant(),
                             atMs,
                             form instanceof Command.Sealed sealed ? sealed.seal() : 0));
+                case Write.SendMessage w -> state.messages.send(w, atMs);
                 case Write.PutNode w -> change(() -> state.cluster.putNode(w.node()));
                 case Write.RemoveNode w ->
                     change(() -> state.cluster.removeNode(
@@ -266,8 +267,8 @@ final class CommandRules {
     }
 
     private Room end(Write.EndRoom write, long atMs, @Nullable RoomTotals totals) {
-        return state.checkpoints.onEnded(
-                state.speakers.onEnded(state.revisions.onEnded(state.rooms.end(write, atMs, totals))));
+        return state.messages.onEnded(state.checkpoints.onEnded(
+                state.speakers.onEnded(state.revisions.onEnded(state.rooms.end(write, atMs, totals)))));
     }
 
     /** Older logs have none. A room that was made after the leader looked has not been seen. */

@@ -43,6 +43,7 @@ public final class RegistryState implements ReplicatedState {
     private final Placement placement;
     final ConnectedSpeakers speakers;
     final Checkpoints checkpoints;
+    final BackendMessages messages;
     final DenialRules denials;
     final RecordingRules recordings;
     final RoomRules rooms;
@@ -86,6 +87,7 @@ public final class RegistryState implements ReplicatedState {
         placement = new Placement(catalog);
         speakers = new ConnectedSpeakers(catalog, events);
         checkpoints = new Checkpoints(catalog);
+        messages = new BackendMessages(catalog);
         recordings = new RecordingRules(catalog, feed, events);
         rooms = new RoomRules(catalog, feed, fences, placement, events, restoreBarrier, recordings);
         revisions = new RoomRevisions(catalog, feed);
@@ -126,6 +128,10 @@ public final class RegistryState implements ReplicatedState {
 
     public Checkpoints checkpoints() {
         return checkpoints;
+    }
+
+    public BackendMessages messages() {
+        return messages;
     }
 
     public FoundedCells foundedCells() {

@@ -32,6 +32,7 @@ final class RestoreRules {
             state.recordings.lost.addBetween(0, wallMs * 1000);
         }
         leap(wallMs, state.events::markGap, room -> state.rooms.freeAfterLoss(room, wallMs));
+        state.messages.onRecovered();
     }
 
     /** Moves past every version, grant and epoch that the lost part of the log can have handed out. */

@@ -14,6 +14,8 @@ public sealed interface Result {
 
     record Changed(long version) implements Result {}
 
+    record Sent(long number, long atMs) implements Result {}
+
     record Refused(Problem problem, String message) implements Result {}
 
     static void write(Writer out, Result result) {
@@ -25,6 +27,7 @@ public sealed interface Result {
                                 : out.u8(4).varint(revisions.stage()).varint(revisions.recording()),
                         room);
             case Changed(long version) -> out.u8(2).varint(version);
+            case Sent(long number, long atMs) -> out.u8(5).varint(number).varint(atMs);
             case Refused(Problem problem, String message) ->
                 out.u8(3).choice(problem).text(message);
         }
@@ -42,6 +45,7 @@ public sealed interface Result {
             }
             case 2 -> new Changed(in.varint());
             case 3 -> new Refused(in.choice(Problem.values()), in.text());
+            case 5 -> new Sent(in.varint(), in.varint());
             default -> throw new MalformedException("unknown result");
         };
     }

@@ -51,10 +51,11 @@ final class SnapshotFormat {
     static final int STAGE_REVISIONS = 180;
     static final int RECORDING_REVISIONS = 181;
     static final int DRAIN_REVISION = 182;
+    static final int MESSAGES = 210;
 
     private SnapshotFormat() {}
 
-    private static TaggedSnapshot tablesOf(RegistryState state) {
+    private static TaggedSnapshot tablesOf(RegistryState state, int level) {
         AtomicLong version = new AtomicLong();
         StrayRemovals strays = state.rooms.strays;
         return new TaggedSnapshot()
@@ -97,7 +98,8 @@ final class SnapshotFormat {
                 .with(RECORDING_REVISIONS, state.revisions.recording.table())
                 .with(DRAIN_REVISION, state.cluster.drainRevisionTable())
                 .with(RESTORE_VERSION, state.restoreBarrier.versionTable())
-                .with(AWAITED_BROKERS, state.restoreBarrier.awaitedTable());
+                .with(AWAITED_BROKERS, state.restoreBarrier.awaitedTable())
+                .since(Levels.MESSAGES, level, MESSAGES, state.messages.table());
     }
 
     private static Iterable<byte[]> written(Records records) {
@@ -106,8 +108,9 @@ final class SnapshotFormat {
 
     static Snapshot take(RegistryState state) {
         int format = TaggedSnapshot.formatOf(state.level());
-        return Snapshot.inTurn(
-                List.of(Snapshot.of(out -> out.u8(format)), tablesOf(state).take()));
+        return Snapshot.inTurn(List.of(
+                Snapshot.of(out -> out.u8(format)),
+                tablesOf(state, state.level()).take()));
     }
 
     /**
@@ -115,7 +118,7 @@ final class SnapshotFormat {
      * the keys that only the leader consults, and the tables that older snapshots lack.
      */
     static Snapshot summarise(RegistryState state) {
-        return tablesOf(state)
+        return tablesOf(state, state.level())
                 .without(
                         RECENT_WRITES,
                         SPENT_KEYS,
@@ -141,10 +144,10 @@ final class SnapshotFormat {
             int level = TaggedSnapshot.levelOf(format);
             if (level >= Levels.FIRST) {
                 state.levels().requireReadable(level);
-                tablesOf(state).restore(stream);
+                tablesOf(state, level).restore(stream);
             } else if (format == OldSnapshot.FORMAT) {
                 Reader in = new Reader(stream.readAllBytes());
-                tablesOf(state).restoreFrom(rows -> new OldSnapshot(in, rows).convert());
+                tablesOf(state, Levels.FIRST).restoreFrom(rows -> new OldSnapshot(in, rows).convert());
             } else {
                 throw new MalformedException("it has format " + format + ", which this build does not know");
             }

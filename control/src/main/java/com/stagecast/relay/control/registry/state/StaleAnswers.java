@@ -55,7 +55,7 @@ final class StaleAnswers {
                         || lost.contains(is.room().options().recording());
             // The last lost version is the one that the catalog leapt to, which a later answer may name.
             case Result.Changed(long version) -> lost.contains(version) && lost.contains(version + 1);
-            case Result.Refused _ -> false;
+            case Result.Refused _, Result.Sent _ -> false;
         };
     }
 }

@@ -64,6 +64,13 @@ final class WriteFormat {
             case Write.RevokeFloor w ->
                 expecting(out, w.expectedRevision()).u8(5).text(w.room()).u64(w.expectedGrant());
             case Write.RemoveParticipant w -> out.u8(6).text(w.room()).text(w.participant());
+            case Write.SendMessage w ->
+                out.u8(200)
+                        .text(w.room())
+                        .text(w.topic())
+                        .bytes(w.data())
+                        .varint(w.captureAtMs())
+                        .bool(w.retain());
             case Write.PutNode w -> Entry.write(out.u8(7), w.node());
             case Write.RemoveNode w -> out.u8(8).text(w.name());
             case Write.PutCell w -> out.u8(9).text(w.name()).varint(w.weight());
@@ -106,6 +113,7 @@ final class WriteFormat {
             case 90 -> new Write.FoundCluster();
             case 91 -> new Write.FenceBroker(in.text());
             case 92 -> new Write.RaiseLevel(in.text(), in.count());
+            case 200 -> new Write.SendMessage(in.text(), in.text(), "", in.bytes(), in.varint(), in.bool());
             case 100 -> new Write.RetireTokenKey(in.text());
             default -> throw new MalformedException("unknown write");
         };
