@@ -119,6 +119,63 @@ class ApiTest {
     }
 
     @Test
+    void retainsMessagesOfTextAndOfBinaryUntilTheyAreCleared() throws Exception {
+        ok(new Write.CreateRoom("final"));
+        Reply sent =
+                send("POST", "/v1/rooms/final/messages", "{\"topic\": \"score\", \"text\": \"2–1\", \"retain\": true}");
+        ok(new Write.SendMessage("final", "logo", new byte[] {0, -1}).retained());
+        ok(new Write.SendMessage("final", "caption", "Goal!"));
+
+        assertThat(sent.status()).isEqualTo(201);
+        assertThat(sent.body().path("number").asLong()).isEqualTo(1);
+        assertThat(send("GET", "/v1/rooms/final/retained", "").body().path("messages"))
+                .map(each -> each.path("topic").asText() + each.path("text") + each.path("binary"))
+                .containsExactly("score\"2–1\"\"\"", "logo\"\"\"AP8=\"");
+        ok(new Write.SendMessage("final", "score", "").retained());
+        assertThat(ok(new Read.ListRetained("final")).messages())
+                .extracting(Read.RetainedMessage::topic)
+                .containsExactly("logo");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"text": "x"}                                       | topic
+            {"topic": ""}                                       | 1 to 64 bytes
+            {"topic": "stagecast.listeners"}                    | the relay's own
+            {"topic": "t", "text": "x", "binary": "AA=="}       | not both
+            {"topic": "t", "binary": "no base64!"}              | base64
+            {"topic": "t", "text": "\\ud800"}                    | broken Unicode
+            {"topic": "t", "capture_at_ms": 1799442000}         | Unix time in milliseconds
+            {"topic": "t", "capture_at_ms": 9000000000000000000} | Unix time in milliseconds
+            """)
+    void saysWhatIsWrongWithAMessage(String body, String cause) throws Exception {
+        ok(new Write.CreateRoom("final"));
+
+        Reply reply = send("POST", "/v1/rooms/final/messages", body);
+
+        assertThat(reply.status()).isEqualTo(400);
+        assertThat(reply.body().path("message").asText()).contains(cause);
+    }
+
+    @Test
+    void answersAFloodOfMessagesWith429AndATimeToRetry() throws Exception {
+        ok(new Write.CreateRoom("final"));
+        HttpRequest request = HttpRequest.newBuilder(registry.url().resolve("/v1/rooms/final/messages"))
+                .header("Authorization", "Bearer " + registry.adminToken())
+                .POST(HttpRequest.BodyPublishers.ofString("{\"topic\": \"t\", \"text\": \"" + "x".repeat(1024) + "\"}"))
+                .build();
+
+        HttpResponse<String> response;
+        do {
+            response = http.send(request, HttpResponse.BodyHandlers.ofString());
+        } while (response.statusCode() == 201);
+
+        assertThat(response.statusCode()).isEqualTo(429);
+        assertThat(response.headers().firstValue("Retry-After")).hasValue("1");
+        assertThat(response.body()).contains("rate_limited", "2000 bytes a second");
+    }
+
+    @Test
     void passesTheFloorOnlyFromTheExpectedGrant() {
         ok(new Write.CreateRoom("final"));
         long grant = ok(new Write.GrantFloor("final", "ann", 0)).floor().grant();
@@ -354,6 +411,7 @@ class ApiTest {
             Map<String, Object> fields = new HashMap<>(required);
             fields.put("voices", List.of(Map.of("participant", "x")));
             fields.put("level", 1);
+            fields.put("topic", "x");
             fields.keySet().retainAll(endpoint.fields().keySet());
             // A cell, a node or a webhook that shares the room's name is no more the token's than any other.
             String target = endpoint.path()
