@@ -15,6 +15,7 @@ import com.stagecast.relay.media.roll.RollCall;
 import com.stagecast.relay.media.stream.Bookmarks;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.FrameSink;
+import com.stagecast.relay.media.stream.MessageSink;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.media.stream.Subscriber;
 import com.stagecast.relay.media.vote.Teller;
@@ -54,6 +55,7 @@ public final class Bridge implements Machine, FrameSink {
     private final Subscriber brokers;
     private final Publisher voiceServers;
     private final BridgeRecordings recordings;
+    private final BridgeMessages messages;
     private final Teller teller;
     private final RollCall rollCall;
     private final DeadCells.Reporter deadCells;
@@ -84,6 +86,7 @@ public final class Bridge implements Machine, FrameSink {
         voiceServers.onComplaints(brokers::complain);
         voiceServers.onNewForm(brokers::askAgain);
         recordings = new BridgeRecordings(env, mesh, self, voiceServers);
+        messages = new BridgeMessages(voiceServers);
         teller = new Teller(env, mesh, self);
         rollCall = new RollCall(env);
         deadCells = new DeadCells.Reporter(env, mesh);
@@ -129,6 +132,11 @@ public final class Bridge implements Machine, FrameSink {
     @Override
     public RecordingSink recordings() {
         return recordings;
+    }
+
+    @Override
+    public MessageSink messages() {
+        return messages;
     }
 
     @Override
@@ -189,6 +197,7 @@ public final class Bridge implements Machine, FrameSink {
     }
 
     private void onDemand(long room, boolean wanted) {
+        messages.onDemand(room, wanted);
         if (wanted) {
             newestByRoom.put(room, new Newest());
             brokers.want(room);

@@ -109,17 +109,27 @@ final class Airtime {
 
     /** Says whether the frame's speaker has the turn, and cuts the frame's life to the turn's deadline. */
     boolean admit(Room room, long epoch, String speaker, FrameBuffer frame) {
+        return admit(room, epoch, speaker, frame, true);
+    }
+
+    /** The same for a frame that stands for messages. A holder who is silent gets no holdover by it. */
+    boolean admitUnspoken(Room room, long epoch, String speaker, FrameBuffer frame) {
+        return admit(room, epoch, speaker, frame, false);
+    }
+
+    private boolean admit(Room room, long epoch, String speaker, FrameBuffer frame, boolean isSpoken) {
         if (!room.notice().isGiven()) {
             return room.floor().isHeldBy(speaker) && room.floor().grant() == frame.grant();
         }
         for (Turn turn : turnsOf(room.id())) {
             // The registry asks nothing of a broker that got its slot after the fence.
             if (turn.open && turn.grant == frame.grant() && turn.speaker.equals(speaker) && epoch < turn.fence) {
-                turn.offeredNs = env.nowNs();
+                long now = env.nowNs();
+                turn.offeredNs = isSpoken ? now : turn.offeredNs;
                 if (!room.fastHandoff()) {
                     frame.expireBy(turn.deadlineNs);
                 }
-                return turn.offeredNs < turn.deadlineNs;
+                return now < turn.deadlineNs;
             }
         }
         return false;

@@ -54,6 +54,7 @@ public final class Broker implements Machine {
     private final BrokerRecordings recordings;
     private final Flows flows;
     private final Stages stages;
+    private final BrokerMessages messages;
     private final MixDemand mixes;
     private final FrameBuffer track = new FrameBuffer();
     private final Writer scratch = new Writer();
@@ -82,6 +83,7 @@ public final class Broker implements Machine {
         recordings = new BrokerRecordings(env, mesh, self, lease, microphones, bridges);
         flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, recordings);
         witness = new Witness(env, mesh.catalog(), airtime, holdover, microphones);
+        messages = new BrokerMessages(env, mesh.catalog(), self, lease, tenures, airtime, witness, bridges);
         mixes = new MixDemand(bridges, microphones);
         stages = new Stages(env, mesh.catalog(), microphones);
         speakers = new Speakers(
@@ -142,7 +144,7 @@ public final class Broker implements Machine {
     @Override
     public long onTick() {
         witness.onTick();
-        long askAtNs = holdover.onTick();
+        long askAtNs = Math.min(holdover.onTick(), messages.onTick());
 
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;

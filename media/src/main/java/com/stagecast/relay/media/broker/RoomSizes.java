@@ -6,6 +6,7 @@ import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.message.RoomValue;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -42,6 +43,11 @@ final class RoomSizes implements Publisher.Demand {
     @Override
     public void onDemand(long room, boolean wanted) {
         sessionsByRoom.remove(room);
+    }
+
+    @Override
+    public RoomValue countFor(long room, int seated) {
+        return RoomValue.ofListeners(seated);
     }
 
     int sessions(long room) {

@@ -69,6 +69,11 @@ final class DeposedLane implements FrameSink {
     }
 
     @Override
+    public @Nullable MessageSink messages() {
+        return sink.messages();
+    }
+
+    @Override
     public void onSpeakerPresent(long room, Lane lane) {
         sink.onSpeakerPresent(room, lane);
     }

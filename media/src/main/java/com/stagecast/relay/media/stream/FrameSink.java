@@ -4,6 +4,7 @@ import com.stagecast.relay.media.recording.RecordingSink;
 import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
+import org.jspecify.annotations.Nullable;
 
 /** Takes frames as they arrive: young enough, but perhaps twice and in any order. The buffer is only lent. */
 public interface FrameSink {
@@ -14,6 +15,11 @@ public interface FrameSink {
 
     default RecordingSink recordings() {
         return RecordingSink.IGNORED;
+    }
+
+    /** Null if it takes no messages. */
+    default @Nullable MessageSink messages() {
+        return null;
     }
 
     /** The lane's broker has just said that the room's floor holder is connected. */

@@ -7,6 +7,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.RemovalChain;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.message.RoomValue;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sending end of a hop between servers. It keeps no roster: a room's frames go to whoever holds a lease on it, and
@@ -69,6 +71,7 @@ public final class Publisher {
     private final Map<Link, Outlet> outlets = new LinkedHashMap<>();
     private final FrameBatches urgent;
     private final FrameBatches bulk;
+    private final MessagePublisher messages;
     private final RoomLists rollCalls = new RoomLists(StreamMessage.ROLL_CALL);
     private final RoomLists unsentBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final Writer out = new Writer();
@@ -84,6 +87,11 @@ public final class Publisher {
 
         /** A subscription has been renewed, and this is the sum of all that the room has. */
         default void onCount(Room room, int listeners) {}
+
+        /** What to tell a subscriber that has asked for the room's count of listeners, given the sum of the seated. Null for nothing. */
+        default @Nullable RoomValue countFor(long room, int seated) {
+            return null;
+        }
     }
 
     private static final class Outlet {
@@ -103,6 +111,8 @@ public final class Publisher {
         final Outlet outlet;
         long untilNs;
         int listeners;
+        int seated;
+        boolean wantsCount;
         int forms;
         long fencedAtNs = Long.MAX_VALUE;
 
@@ -139,6 +149,7 @@ public final class Publisher {
                 env, leaseAskedNs, removals, (link, frames) -> onSending(link).send(frames));
         bulk = new FrameBatches(
                 env, leaseAskedNs, removals, (link, frames) -> onSending(link).sendBulk(0, env, frames));
+        messages = new MessagePublisher(env, removals, leaseAskedNs, this::subscribers);
         linksByRoom.defaultReturnValue(new Link[0]);
         mesh.feed().watch(change -> {
             boolean mayFence = change.entry() instanceof Room room
@@ -184,7 +195,9 @@ public final class Publisher {
 
     public void onMessage(Link from, Reader in) {
         switch (StreamMessage.read(in)) {
-            case SUBSCRIBE -> onSubscribe(from, in);
+            case SUBSCRIBE -> onSubscribe(from, in, false);
+            case SUBSCRIBE_WITH_MESSAGES -> onSubscribe(from, in, true);
+            case WANTED -> messages.onWanted(from, in);
             case BOOKMARKS -> {
                 while (in.remaining() > 0) {
                     bookmarks.offer(in.varint(), Bookmark.read(in));
@@ -198,11 +211,12 @@ public final class Publisher {
                     }
                 }
             }
-            default -> throw new MalformedException("only subscriptions, bookmarks and complaints travel upstream");
+            default ->
+                throw new MalformedException("only subscriptions, bookmarks, complaints and requests travel upstream");
         }
     }
 
-    private void onSubscribe(Link from, Reader in) {
+    private void onSubscribe(Link from, Reader in, boolean withMessages) {
         long now = env.nowNs();
         Outlet outlet = outlets.computeIfAbsent(from, Outlet::new);
         outlet.renewedNs = now;
@@ -212,6 +226,8 @@ public final class Publisher {
             int digest = in.u16();
             int listeners = in.count();
             int forms = in.u8();
+            int seated = withMessages ? in.count() : 0;
+            int flags = withMessages ? in.u8() : 0;
             Room known = catalog.room(room);
             if (known == null) {
                 env.counters().dropped("unknown_room").increment();
@@ -234,7 +250,20 @@ public final class Publisher {
                 if (digest != bookmarks.of(room).digest()) {
                     sendBookmark(from, room);
                 }
+                lease.seated = seated;
+                onMessageFlags(room, lease, flags);
             }
+        }
+    }
+
+    private void onMessageFlags(long room, Lease lease, int flags) {
+        lease.wantsCount = (flags & MessageSubscriber.WANTS_COUNT) != 0;
+        RoomValue count = lease.wantsCount ? demand.countFor(room, seated(room)) : null;
+        if (count != null) {
+            messages.send(room, count, lease.outlet.link);
+        }
+        if ((flags & MessageSubscriber.HAS_NONE) != 0) {
+            messages.sendAll(room, lease.outlet.link);
         }
     }
 
@@ -276,6 +305,23 @@ public final class Publisher {
         return Math.clamp(sum, 0, Integer.MAX_VALUE);
     }
 
+    /** The same without standbys. */
+    public int seated(long room) {
+        long sum = 0;
+        for (Lease lease : leasesByRoom.getOrDefault(room, List.of())) {
+            sum += lease.seated;
+        }
+        return Math.clamp(sum, 0, Integer.MAX_VALUE);
+    }
+
+    public boolean wantsCount(long room) {
+        return leasesByRoom.getOrDefault(room, List.of()).stream().anyMatch(lease -> lease.wantsCount);
+    }
+
+    public MessagePublisher messages() {
+        return messages;
+    }
+
     public Homecoming homecoming() {
         return homecoming;
     }
@@ -310,6 +356,7 @@ public final class Publisher {
             sweep(now);
         }
         long flushAtNs = Math.min(urgent.onTick(now), bulk.onTick(now));
+        messages.flush();
         if (now >= pulseAtNs) {
             pulse(now);
         }

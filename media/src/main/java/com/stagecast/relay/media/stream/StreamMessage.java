@@ -1,6 +1,9 @@
 package com.stagecast.relay.media.stream;
 
 import com.stagecast.relay.core.mesh.Topic;
+import com.stagecast.relay.media.recording.AirReport;
+import com.stagecast.relay.protocol.message.RoomItem;
+import com.stagecast.relay.protocol.message.Wanted;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -27,7 +30,16 @@ enum StreamMessage implements Tagged {
     /** For recorders, either way and between brokers: room ids, each with a time in microseconds and an {@link AirReport}. */
     REPORTS(7),
     /** Downstream, for recorders: a room id, a grant that the catalog may no longer show, and who held it. */
-    HOLDER(8);
+    HOLDER(8),
+    /** Upstream, in place of {@link #SUBSCRIBE} from level 2. Each room also has its seated listeners, and flags of {@link MessageSubscriber}. */
+    SUBSCRIBE_WITH_MESSAGES(9),
+    /**
+     * Downstream: the sender's clock and when it asked for its lease, in microseconds, and its last removal. Then, for any mix of rooms: a room
+     * id, a leeway in milliseconds, and a {@link RoomItem}.
+     */
+    ITEMS(10),
+    /** Upstream: room ids, each with what is {@link Wanted} of it. */
+    WANTED(11);
 
     static final int HEADER_BYTES = 2;
 

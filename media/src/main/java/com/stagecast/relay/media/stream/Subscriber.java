@@ -2,6 +2,7 @@ package com.stagecast.relay.media.stream;
 
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.protocol.env.Counter;
@@ -14,6 +15,7 @@ import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -42,6 +44,8 @@ public final class Subscriber {
     private final LongSet unconfirmed = new LongLinkedOpenHashSet();
     private final Map<Link, SourceHealth> sources = new HashMap<>();
     private final RoomLists requests = new RoomLists(StreamMessage.SUBSCRIBE);
+    private final RoomLists requestsWithMessages = new RoomLists(StreamMessage.SUBSCRIBE_WITH_MESSAGES);
+    private final MessageSubscriber messages;
     private final RoomLists newerBookmarks = new RoomLists(StreamMessage.BOOKMARKS);
     private final Complaints complaints = new Complaints(this::sourceOf);
     private final FrameBuffer frame = new FrameBuffer();
@@ -72,6 +76,7 @@ public final class Subscriber {
         this.router = router;
         this.sink = sink;
         early = new EarlyFrames(env, mesh.feed().removals(), this::pass);
+        messages = new MessageSubscriber(env, mesh.feed().removals(), lane, sink);
         String label = lane.name().toLowerCase(Locale.ROOT);
         framesReceived = env.counters().get("frames_received_total:" + label);
         expired = env.counters().dropped("too_old_on_lane_" + label);
@@ -146,7 +151,9 @@ public final class Subscriber {
             }
             case RECORDED_FRAME, HOLDER, REPORTS -> RecordingRelay.read(kind, from, in, env.nowNs(), sink.recordings());
             case BOOKMARKS -> onBookmarks(from, in);
-            case SUBSCRIBE, COMPLAINTS -> throw new MalformedException("subscriptions and complaints travel upstream");
+            case ITEMS -> messages.onItems(from, in);
+            case SUBSCRIBE, SUBSCRIBE_WITH_MESSAGES, COMPLAINTS, WANTED ->
+                throw new MalformedException("subscriptions, complaints and requests travel upstream");
         }
     }
 
@@ -253,15 +260,20 @@ public final class Subscriber {
     }
 
     private void subscribe(LongCollection rooms) {
+        boolean hasMessages = mesh.catalog().hasLevel(Levels.MESSAGES);
+        RoomLists lists = hasMessages ? requestsWithMessages : requests;
         rooms.forEach((long id) -> {
             Link source = sourceOf(id);
             if (source != null) {
-                requests.add(source, id)
+                Writer request = lists.add(source, id)
                         .u16(bookmarks.of(id).digest())
                         .varint(sink.listeners(id))
                         .u8(sink.forms(id));
+                if (hasMessages) {
+                    messages.describe(id, request);
+                }
             }
         });
-        requests.flush();
+        lists.flush();
     }
 }

@@ -2,6 +2,7 @@ package com.stagecast.relay.protocol.listen;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -10,15 +11,16 @@ import com.stagecast.relay.protocol.wire.Writer;
  * The body of a listener's hello with a token.
  *
  * @param receipt the last that it was given, or empty if this is its first
+ * @param interests see {@link Interests}
  */
-public record JoinRequest(String token, byte[] receipt, Takes takes) {
+public record JoinRequest(String token, byte[] receipt, Takes takes, int interests) {
     private static final int MAX_RECEIPT_BYTES = 273;
 
     /** Leaves room in a hello for the longest receipt, so that a token that can join can also resume. */
     public static final int MAX_TOKEN_BYTES = Acceptor.MAX_BODY_BYTES - MAX_RECEIPT_BYTES - 4;
 
     public JoinRequest(String token, byte[] receipt) {
-        this(token, receipt, Takes.ONE_STREAM);
+        this(token, receipt, Takes.ONE_STREAM, Interests.NONE);
     }
 
     /** Stands in for the receipt of a client that has none, and asks a full cell whether its participant has a seat there. */
@@ -41,14 +43,14 @@ public record JoinRequest(String token, byte[] receipt, Takes takes) {
     }
 
     public byte[] toBytes() {
-        Writer out = takes.write(new Writer().text(token).bytes(receipt));
-        // The longest token and the longest receipt leave no room for the last byte. A join can do without a receipt.
+        Writer out = takes.write(new Writer().text(token).bytes(receipt), interests);
+        // The longest token and the longest receipt leave no room for the last bytes. A join can do without a receipt.
         return out.length() > Acceptor.MAX_BODY_BYTES && receipt.length > 0
-                ? new JoinRequest(token, new byte[0], takes).toBytes()
+                ? new JoinRequest(token, new byte[0], takes, interests).toBytes()
                 : out.toBytes();
     }
 
     public static JoinRequest read(Reader in) {
-        return new JoinRequest(in.text(), in.bytes(), Takes.read(in));
+        return new JoinRequest(in.text(), in.bytes(), Takes.read(in), Interests.read(in));
     }
 }

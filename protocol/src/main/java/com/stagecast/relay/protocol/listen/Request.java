@@ -1,5 +1,6 @@
 package com.stagecast.relay.protocol.listen;
 
+import com.stagecast.relay.protocol.message.Wanted;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -161,6 +162,14 @@ public sealed interface Request {
         }
     }
 
+    /** Asks for messages. Only a server that has sent a manifest knows this request. */
+    record ResendMessages(Wanted wanted) implements Request {
+        @Override
+        public Writer write(Writer out) {
+            return wanted.write(out.u8(12));
+        }
+    }
+
     /** Answers a {@link Reply.Survey}. */
     record Report(QualityReport quality) implements Request {
         @Override
@@ -192,6 +201,7 @@ public sealed interface Request {
             case 9 -> new Warn(Mark.read(in));
             case 10 -> new WhoSpeaks();
             case 11 -> new Behind();
+            case 12 -> new ResendMessages(Wanted.read(in));
             case 20 -> new Report(QualityReport.read(in));
             default -> throw new MalformedException("unknown request of a listener");
         };

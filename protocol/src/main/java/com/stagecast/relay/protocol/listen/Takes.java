@@ -1,5 +1,6 @@
 package com.stagecast.relay.protocol.listen;
 
+import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Writer;
@@ -24,7 +25,11 @@ public enum Takes implements Tagged {
         return tag;
     }
 
-    public Writer write(Writer out) {
+    /** Ends a hello with this and then the listener's {@link Interests}, as far as they are not the defaults. */
+    public Writer write(Writer out, int interests) {
+        if (interests != Interests.NONE) {
+            return out.choice(this).u8(interests);
+        }
         return this == ONE_STREAM ? out : out.choice(this);
     }
 

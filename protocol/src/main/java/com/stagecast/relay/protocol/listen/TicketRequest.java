@@ -1,5 +1,6 @@
 package com.stagecast.relay.protocol.listen;
 
+import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 
@@ -8,14 +9,16 @@ import com.stagecast.relay.protocol.wire.Writer;
  *
  * @param itsServer the server that this one is to stand by for, or empty
  * @param restored whether an app has started afresh with a saved ticket, and joins with it
+ * @param interests see {@link Interests}
  */
-public record TicketRequest(String itsServer, boolean restored, Takes takes) {
+public record TicketRequest(String itsServer, boolean restored, Takes takes, int interests) {
     public byte[] toBytes() {
         Writer out = new Writer().text(itsServer);
-        return (restored || takes != Takes.ONE_STREAM ? takes.write(out.bool(restored)) : out).toBytes();
+        boolean saysMore = restored || takes != Takes.ONE_STREAM || interests != Interests.NONE;
+        return (saysMore ? takes.write(out.bool(restored), interests) : out).toBytes();
     }
 
     public static TicketRequest read(Reader in) {
-        return new TicketRequest(in.text(), in.remaining() > 0 && in.bool(), Takes.read(in));
+        return new TicketRequest(in.text(), in.remaining() > 0 && in.bool(), Takes.read(in), Interests.read(in));
     }
 }

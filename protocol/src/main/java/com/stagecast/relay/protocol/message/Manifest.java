@@ -42,8 +42,10 @@ public record Manifest(
         return sender.isBackend() || atNs < vouchedUntilNs;
     }
 
-    public Manifest vouchedUntil(long underFloorGrant, long untilNs) {
-        return new Manifest(sender, first, last, settled, retained, underFloorGrant, untilNs);
+    /** This manifest, expiring so much sooner. */
+    public Manifest earlierBy(long ns) {
+        long untilNs = vouchedUntilNs == UNVOUCHED ? UNVOUCHED : vouchedUntilNs - ns;
+        return new Manifest(sender, first, last, settled, retained, floorGrant, untilNs);
     }
 
     @Override

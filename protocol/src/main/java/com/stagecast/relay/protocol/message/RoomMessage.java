@@ -100,9 +100,8 @@ public record RoomMessage(
     }
 
     /** This message as an application gets it. */
-    public RoomMessage vouchedFor(Manifest by) {
-        long untilNs = sender.isBackend() ? NEVER : by.vouchedUntilNs();
-        return new RoomMessage(by.sender(), number, sentNs, captureNs, topic, data, retain, untilNs);
+    public RoomMessage as(MessageSender named, long untilNs) {
+        return new RoomMessage(named, number, sentNs, captureNs, topic, data, retain, untilNs);
     }
 
     public RoomMessage expiringAt(long untilNs) {

@@ -42,7 +42,7 @@ final class Gate {
      * Servers' wall clocks can make a frame look this much too young, if every link on its path is lopsided. On any other
      * path this is left for the thread to be preempted between the last look at the clock and the application's first.
      */
-    private static final long HAND_OVER_NS = Timing.WALL_SKEW_NS;
+    static final long HAND_OVER_NS = Timing.WALL_SKEW_NS;
 
     /** What a waiting frame keeps of its 400 ms, for a late timer and the callbacks before its own. */
     private static final long SPARE_NS = HAND_OVER_NS + 20 * Timing.MS;
@@ -69,6 +69,10 @@ final class Gate {
     final CatchUp catchUp = new CatchUp();
     final Succession succession = new Succession();
     final Gaps gaps;
+
+    /** Null unless the application wants more than audio. */
+    @Nullable
+    Inbox inbox;
 
     private final Env env;
     private final Streams streams = new Streams();
@@ -139,6 +143,12 @@ final class Gate {
             return false;
         }
         long stampUs = cipher.stampUs();
+        if (inbox != null) {
+            inbox.onBody(from, body, from.clock.earliestLocalNs(Math.max(0, stampUs), nowNs), nowNs);
+            if (body.remaining() == 0) {
+                return true;
+            }
+        }
         CompactBody compact = CompactBody.isAt(body) ? COMPACT.get() : null;
         AudioHead head = compact == null ? AudioHead.read(body) : compact.readHead(body, stampUs);
         Reception heard = from.heard;

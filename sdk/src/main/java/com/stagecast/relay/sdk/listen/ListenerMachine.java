@@ -10,6 +10,7 @@ import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.Takes;
+import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -41,6 +42,7 @@ public final class ListenerMachine implements Machine {
     private final Search search;
     private final Navigator navigator;
     private final Resumer resumer;
+    private final Inbox inbox;
     private final QualityMeter meter;
     private final @Nullable SpeakerNames names;
     private byte @Nullable [] earlyAudio; // it overtook a welcome, and may be the last before a pause
@@ -70,7 +72,9 @@ public final class ListenerMachine implements Machine {
         meter = new QualityMeter(gate, events, aside);
         status = new Status(events, aside, gate.gaps);
         playback = new Playback(env, gate, lines, status, events, aside, this::onSleep);
-        search = new Search(env, gate.jam, relay, token, options, takes, this::onSetback);
+        inbox = new Inbox(env, events, aside, playback::hasSlept);
+        gate.inbox = inbox.interests == Interests.NONE ? null : inbox;
+        search = new Search(env, gate.jam, relay, token, options, takes, inbox.interests, this::onSetback);
         navigator = new Navigator(gate, lines, search, status);
         resumer = new Resumer(env, relay.trust(), token, gate.succession, lines, search);
         names = events.wantsSpeakerNames() ? new SpeakerNames(env, status, TokenRoom.maySpeak(token)) : null;
@@ -197,12 +201,16 @@ public final class ListenerMachine implements Machine {
         long namesNs = names == null || status.hasEnded()
                 ? Long.MAX_VALUE
                 : names.onTick(gate.floorGrant(), lines.server(), nowNs);
-        return status.hasEnded() ? Long.MAX_VALUE : Math.min(dueNs, namesNs);
+        long messagesNs = inbox.onTick(gate, lines, status);
+        return status.hasEnded() ? Long.MAX_VALUE : Math.min(Math.min(dueNs, messagesNs), namesNs);
     }
 
     private void onAudio(Address from, Reader in) {
         long nowNs = env.nowNs();
         String whyDropped = "unknown_session";
+        if (gate.inbox != null) {
+            playback.hasSlept(); // a manifest must not be dated by a clock that has stood still
+        }
         for (int place = 0; place < Lines.PLACES; place++) {
             Line line = lines.at(place);
             AudioKeys keys = line == null ? null : line.keys();
@@ -240,6 +248,7 @@ public final class ListenerMachine implements Machine {
 
     private void onSleep() {
         gate.onSleep();
+        inbox.onSleep();
         lines.onSleep(env.nowNs());
         Line dialled = search.line();
         if (dialled != null) {
@@ -279,6 +288,7 @@ public final class ListenerMachine implements Machine {
 
     private void onWelcome(Line line, Reply.Welcome welcome, long nowNs) {
         line.onWelcome(welcome, nowNs);
+        inbox.onJoined(line);
         resumer.onWelcome(welcome);
         navigator.onWelcome(line, welcome, nowNs);
         byte[] early = earlyAudio;

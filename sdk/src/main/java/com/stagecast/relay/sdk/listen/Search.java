@@ -47,6 +47,7 @@ final class Search implements Locator.Events, Race.Owner {
     private final Env env;
     private final Jam jam;
     private final Takes takes;
+    private final int interests;
     private final Relay relay;
     private final Locator locator;
     private final Race race = new Race(this);
@@ -96,10 +97,12 @@ final class Search implements Locator.Events, Race.Owner {
             String token,
             ListenerOptions options,
             Takes takes,
+            int interests,
             BiConsumer<Cause, Boolean> onSetback) {
         this.env = env;
         this.jam = jam;
         this.takes = takes;
+        this.interests = interests;
         this.relay = relay;
         this.onSetback = onSetback;
         credentials = new Credentials(env, token, options.receipt());
@@ -544,12 +547,12 @@ final class Search implements Locator.Events, Race.Owner {
         Ticket ticket = credentials.ticket();
         if (withTicket && ticket != null) {
             return Dialer.Greeting.withTicket(
-                    ticket, new TicketRequest(server, !credentials.hasJoined(), takes).toBytes());
+                    ticket, new TicketRequest(server, !credentials.hasJoined(), takes, interests).toBytes());
         }
         boolean isGuess = candidateCell.equals(locator.guesses.cell());
         byte[] receipt = isGuess ? JoinRequest.guess() : credentials.receiptToShow();
         Dialer.Greeting greeting =
-                Dialer.Greeting.withToken(new JoinRequest(credentials.token(), receipt, takes).toBytes());
+                Dialer.Greeting.withToken(new JoinRequest(credentials.token(), receipt, takes, interests).toBytes());
         greeting = isGuess || candidateCell.equals(cellOfSeat()) ? greeting.withReceipt() : greeting;
         return credentials.hasJoined() || lostPlace ? greeting.displaced() : greeting;
     }

@@ -16,7 +16,7 @@ final class Product {
 
     private static final Pattern SCOPE = Pattern.compile(Pattern.quote(ROOT)
             + "(core|control|media|raft|recorder(?!\\.(ogg|store))|server\\.(keys|join)|edge(?!\\.(dtls|rtp|sdp|socket))"
-            + "|protocol\\.(secure|wire\\.(Frame|Role|Lane|Reason)|door\\.Receipt)).*");
+            + "|protocol\\.(secure|message\\.(?!ItemSection)|wire\\.(Frame|Role|Lane|Reason)|door\\.Receipt)).*");
 
     static final List<Class<?>> CLASSES = ReflectionSupport.streamAllClassesInPackage(
                     "com.stagecast.relay", Product::isShipped, SCOPE.asMatchPredicate())

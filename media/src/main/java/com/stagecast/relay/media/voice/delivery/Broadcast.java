@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.delivery;
 
+import com.stagecast.relay.media.message.MessageBoard;
 import com.stagecast.relay.media.voice.load.Pace;
 import com.stagecast.relay.media.voice.load.Tempo;
 import com.stagecast.relay.media.voice.load.Thinning;
@@ -7,9 +8,12 @@ import com.stagecast.relay.protocol.listen.AudioHead;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.message.ItemSection;
+import com.stagecast.relay.protocol.message.RoomItem;
 import com.stagecast.relay.protocol.secure.Keys;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,7 @@ public final class Broadcast implements DatagramWave.Author {
     private final Waves<Recipient, DatagramWave> waves;
     private final SteppingStones stones = new SteppingStones();
     private long lastStone = -1;
+    private MessageBoard board = MessageBoard.EMPTY;
 
     /** Takes the fewest frames that it bundles. */
     private record DatagramTempo(Pace pace, int least) implements Tempo {
@@ -78,11 +83,33 @@ public final class Broadcast implements DatagramWave.Author {
         return schedule.isFeedAlive();
     }
 
+    public MessageBoard board() {
+        return board;
+    }
+
+    public void setBoard(MessageBoard newest) {
+        board = newest;
+    }
+
+    /**
+     * Sends one member items out of turn, in at most so many datagrams.
+     *
+     * @param flags of {@link ItemSection}
+     * @return how many bytes of items went
+     */
+    public int sendItems(Recipient member, List<RoomItem> items, int flags, int mostDatagrams) {
+        Parcel parcel = new Parcel(items, flags);
+        for (int sent = 0; sent < mostDatagrams && !parcel.isEmpty(); sent++) {
+            fanOut.sendItems(fanOut.only(member), 1, roomKey, parcel);
+        }
+        return parcel.bytesTaken();
+    }
+
     /** See {@link Waves#place}. Only standbys treat far listeners apart. */
     public boolean place(Recipient member, int repeats, @Nullable Thinning thinning, String behind, long nowNs) {
         return waves.place(
                 member,
-                DatagramWave.form(behind.isEmpty() ? repeats & ~Request.FAR : repeats, thinning),
+                DatagramWave.form(behind.isEmpty() ? repeats & ~Request.FAR : repeats, thinning, member.interests()),
                 behind,
                 nowNs);
     }
@@ -153,16 +180,39 @@ public final class Broadcast implements DatagramWave.Author {
 
     @Override
     public long send(DatagramWave wave, long from, long to, boolean chained, long promiseNs, long nowNs) {
-        if (wave.thinning != null && wave.thinning.leavesOutAny() && pace.mayThin()) {
-            return sendThinned(wave, wave.thinning, from, to, promiseNs, nowNs);
+        Thinning thinning =
+                wave.thinning != null && wave.thinning.leavesOutAny() && pace.mayThin() ? wave.thinning : null;
+        BoardCursor cursor = wave.cursor;
+        Parcel parcel =
+                cursor == null ? null : cursor.due(board, wave.startedNs, thinning == null && !pace.sheds(), nowNs);
+        long next;
+        if (thinning != null) {
+            next = sendThinned(wave, thinning, from, to, promiseNs, parcel, nowNs);
+        } else {
+            int repeats = pace.isBusy() || wave.skips || schedule.isLull(nowNs) ? 0 : wave.repeats;
+            writeHead(wave, promiseNs, from, chained, nowNs);
+            fanOut.carry(parcel);
+            next = fanOut.send(fanOut.all(wave), wave.size(), roomKey, backlog, from, to, repeats);
         }
-        int repeats = pace.isBusy() || wave.skips || schedule.isLull(nowNs) ? 0 : wave.repeats;
-        writeHead(wave, promiseNs, from, chained, nowNs);
-        return fanOut.send(fanOut.all(wave), wave.size(), roomKey, backlog, from, to, repeats);
+        if (cursor != null && parcel != null) {
+            // What has no room beside the audio takes one more datagram, if the server has the time.
+            if (!parcel.isEmpty() && thinning == null && !pace.isBusy()) {
+                fanOut.sendItems(fanOut.all(wave), wave.size(), roomKey, parcel);
+            }
+            cursor.onSent(parcel);
+        }
+        return next;
     }
 
     /** Sends the first run of frames that are kept, or a beacon. Nothing is chained, since the listener is to wait for nothing. */
-    private long sendThinned(DatagramWave wave, Thinning thinning, long from, long to, long promiseNs, long nowNs) {
+    private long sendThinned(
+            DatagramWave wave,
+            Thinning thinning,
+            long from,
+            long to,
+            long promiseNs,
+            @Nullable Parcel parcel,
+            long nowNs) {
         long first = from;
         while (first < to && !thinning.keeps(backlog.get(first))) {
             first++;
@@ -174,6 +224,7 @@ public final class Broadcast implements DatagramWave.Author {
         queue.thinned.add((first - from) * (wave.size() - wave.standbys));
         queue.thinnedCover.add((first - from) * wave.standbys);
         writeHead(wave, promiseNs, first, false, nowNs);
+        fanOut.carry(parcel);
         return fanOut.send(fanOut.all(wave), wave.size(), roomKey, backlog, first, end, 0);
     }
 

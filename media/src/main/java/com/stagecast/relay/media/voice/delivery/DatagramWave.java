@@ -3,12 +3,14 @@ package com.stagecast.relay.media.voice.delivery;
 import com.stagecast.relay.media.voice.load.Tempo;
 import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.wire.FrameHead;
 import org.jspecify.annotations.Nullable;
 
-/** A wave of native listeners, who share one encrypted body. Its form is the repeats of their pings, above those {@link Broadcast#LARGEST_BUNDLES}, and above that their thinning. */
+/** A wave of native listeners, who share one encrypted body. Its form is the repeats of their pings, above those {@link Broadcast#LARGEST_BUNDLES}, above that their thinning, and at the top their {@link Interests}. */
 final class DatagramWave extends MemberWave<Recipient> {
     private static final int THINNING_SHIFT = Byte.SIZE + 1;
+    private static final int INTERESTS_SHIFT = 24;
 
     /** Which frames each datagram repeats. */
     final int repeats;
@@ -31,7 +33,11 @@ final class DatagramWave extends MemberWave<Recipient> {
     /** While it stands by: the index in the backlog of a {@linkplain SteppingStones stepping stone} that it is owed, or -1. */
     long stone = -1;
 
+    /** Null unless they have asked for more than audio. */
+    final @Nullable BoardCursor cursor;
+
     private final Author author;
+    private final boolean isStaggered;
     private final Tempo tempo;
 
     /** Writes the datagrams. */
@@ -49,8 +55,11 @@ final class DatagramWave extends MemberWave<Recipient> {
         super(schedule, form, behind);
         this.author = author;
         repeats = form & (Request.FAR - 1);
-        thinning = Thinning.of(form >> THINNING_SHIFT);
-        tempo = form < Broadcast.LARGEST_BUNDLES ? schedule.datagrams : ifSlow;
+        int ofAudio = form & ((1 << INTERESTS_SHIFT) - 1);
+        thinning = Thinning.of(ofAudio >> THINNING_SHIFT);
+        isStaggered = ofAudio < Broadcast.LARGEST_BUNDLES;
+        tempo = isStaggered ? schedule.datagrams : ifSlow;
+        cursor = form == ofAudio ? null : new BoardCursor(form >> INTERESTS_SHIFT);
         readsCompact = (form & Request.COMPACT) != 0;
         isFar = (form & Request.FAR) != 0;
         recipients = standsBy() ? null : new Recipients();
@@ -62,8 +71,8 @@ final class DatagramWave extends MemberWave<Recipient> {
     }
 
     /** A slow link gets no copies. */
-    static int form(int repeats, @Nullable Thinning thinning) {
-        return thinning == null ? repeats : thinning.code() << THINNING_SHIFT;
+    static int form(int repeats, @Nullable Thinning thinning, int interests) {
+        return (thinning == null ? repeats : thinning.code() << THINNING_SHIFT) | interests << INTERESTS_SHIFT;
     }
 
     /** A slow link has no room for a frame that is sent twice, or out of turn. */
@@ -79,7 +88,7 @@ final class DatagramWave extends MemberWave<Recipient> {
 
     @Override
     boolean isStaggered() {
-        return form < Broadcast.LARGEST_BUNDLES;
+        return isStaggered;
     }
 
     @Override

@@ -12,6 +12,7 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Packs and encrypts a body of native audio once, and sends each recipient its copy. */
 public final class FanOut {
@@ -24,12 +25,15 @@ public final class FanOut {
 
     private final AudioCipher cipher = new AudioCipher();
     private final Writer body = new Writer();
+    private final Writer withItems = new Writer();
     private final FramePacker packer = new FramePacker();
     private final Counter deliveries;
     private final Counter bytes;
     private final Counter byStandby;
     private final Counter datagrams;
     private final Counter beacons;
+    private final Counter messages;
+    private final Counter messageDatagrams;
     private final Recipients gathered = new Recipients();
     private final CompactBody compact = new CompactBody();
     private final List<FrameBuffer> bundle = new ArrayList<>();
@@ -37,6 +41,9 @@ public final class FanOut {
 
     /** See {@link Sender#setHearsHub}. */
     boolean sendsBeacons = true;
+
+    /** What is to ride in the next body, in the room that its frames leave. */
+    private @Nullable Parcel parcel;
 
     // The head of the next body.
     private int flags;
@@ -54,11 +61,14 @@ public final class FanOut {
         byStandby = env.counters().get("standby_deliveries_total");
 
         beacons = env.counters().get("beacons_total");
+        messages = env.counters().get("message_deliveries_total");
+        messageDatagrams = env.counters().get("message_datagrams_total");
     }
 
     /** Starts the body of the next {@link #send} with its {@link AudioHead}. */
     void startBody(int flags, int nextMs, int holdMs, long previousGrant, long previousSequence) {
         this.flags = flags;
+        parcel = null;
         this.nextMs = nextMs;
         this.holdMs = holdMs;
         this.previousGrant = previousGrant;
@@ -66,6 +76,28 @@ public final class FanOut {
         stampUs = Math.max(stampUs + 1, env.nowNs() / 1000);
         AudioHead.write(body.clear(), flags, nextMs, holdMs, previousGrant, previousSequence);
         packer.start(stampUs, previousGrant, previousSequence);
+    }
+
+    /** Call it after {@link #startBody}. */
+    void carry(@Nullable Parcel items) {
+        parcel = items;
+    }
+
+    /** Sends each recipient one datagram with no audio, and as much of the parcel as fits. */
+    void sendItems(Recipients recipients, int count, byte[] roomKey, Parcel items) {
+        stampUs = Math.max(stampUs + 1, env.nowNs() / 1000);
+        body.clear();
+        int length = cipher.seal(roomKey, stampUs, pack(items, count));
+        recipients.send(count, env, cipher, length);
+        bytes.add((long) length * count);
+        messageDatagrams.add(count);
+    }
+
+    private Writer pack(Parcel items, int count) {
+        int before = items.messagesTaken();
+        items.pack(withItems.clear(), AudioCipher.MAX_BODY_BYTES - body.length(), stampUs * 1000);
+        messages.add((long) (items.messagesTaken() - before) * count);
+        return withItems.raw(body.array(), 0, body.length());
     }
 
     /** Good until the next call. */
@@ -112,7 +144,7 @@ public final class FanOut {
             copies -= Integer.highestOneBit(copies);
             fits = add(backlog.get(from - back), copies == 0);
         }
-        int length = cipher.seal(roomKey, stampUs, body);
+        int length = cipher.seal(roomKey, stampUs, parcel == null ? body : pack(parcel, count));
         recipients.send(count, env, cipher, length);
         bytes.add((long) length * count);
         deliveries.add(frames * count);

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.delivery;
 
+import com.stagecast.relay.media.message.MessageBoard;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Mailbox;
 import com.stagecast.relay.protocol.listen.SpeakerState;
@@ -83,6 +84,7 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
         broadcast.backlog.shareFrames();
         original.backlog.shareFrames();
         broadcast.speaker = original.speaker;
+        broadcast.setBoard(original.board());
         feedAlive = original.isFeedAlive();
         Backlog backlog = original.backlog;
         for (long index = backlog.start(); index < backlog.end(); index++) {
@@ -93,6 +95,11 @@ public final class Mirror extends Timetable.Entry implements RoomAudio {
     /** Frames are waiting behind a hole. */
     public void sendFramesHeld(long nowNs) {
         home.audio.offer(() -> broadcast.onFramesHeld(nowNs));
+    }
+
+    /** It follows the end of any listener who was removed before, in the same mailbox. */
+    public void sendBoard(MessageBoard board) {
+        home.replies.offer(() -> broadcast.setBoard(board));
     }
 
     public void sendStatus(boolean isFeedAlive, SpeakerState speaker) {

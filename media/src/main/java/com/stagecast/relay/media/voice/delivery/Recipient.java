@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice.delivery;
 
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.AudioKeys;
+import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.secure.Session;
 import java.util.Random;
 
@@ -24,6 +25,11 @@ public abstract class Recipient extends MemberWave.Member<Recipient> {
 
     /** Whether its seat is on another server. */
     protected abstract boolean isStandby();
+
+    /** Its {@link Interests}. */
+    protected int interests() {
+        return Interests.NONE;
+    }
 
     public final Session session() {
         return session;

@@ -87,12 +87,17 @@ public final class RemoteListeners implements Hub {
 
         @Override
         public Seat seatFor(Pass pass) {
-            RemoteSeat seat =
-                    new RemoteSeat(shared, pass, applicant.connection(), applicant.address(), applicant.takes());
+            RemoteSeat seat = new RemoteSeat(
+                    shared,
+                    pass,
+                    applicant.connection(),
+                    applicant.address(),
+                    applicant.takes(),
+                    applicant.interests());
             RoomAudio audio = seat.outlet.acquireAudio(
                     shared.way().mirrors(), shared.env().random());
             answer(true, connection -> {
-                connection.onReserved(seat, audio);
+                connection.onReserved(seat, audio, applicant.interests());
                 if (isJoin) {
                     connection.onChecked();
                 }

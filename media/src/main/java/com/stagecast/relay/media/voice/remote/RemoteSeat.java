@@ -35,12 +35,15 @@ final class RemoteSeat extends Seat implements SeatAtHub {
     private boolean knowsStandby; // its last ping named the one that it is to have
     private boolean plays;
     private boolean isHeard;
+    private final byte interests;
     private byte reportSerial;
     private byte keyTurn; // of its newest ticket
 
-    RemoteSeat(Shared server, Pass pass, Connection connection, Address address, Takes takes) {
+    RemoteSeat(Shared server, Pass pass, Connection connection, Address address, Takes takes, int interests) {
         super(server.seats(), pass);
         outlet = server.seats().audiences.take(audience, takes);
+        this.interests = (byte) interests;
+        audience.messages.ask(interests);
         this.server = server;
         this.connection = connection;
         this.address = address;
@@ -69,6 +72,7 @@ final class RemoteSeat extends Seat implements SeatAtHub {
         mail(() -> connection.close(reason));
         outlet.releaseAudio(server.way().mirrors());
         server.seats().audiences.leave(outlet);
+        audience.messages.unask(interests);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.voice.room;
 
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.media.message.MessageBoard;
 import com.stagecast.relay.media.stream.Forms;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.Schedule;
@@ -14,6 +15,7 @@ import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One room on this server: its merged stream, and everybody who needs it. */
@@ -25,6 +27,11 @@ public final class Audience extends Timetable.Entry {
 
     /** That of {@link #oneStream}. */
     public final Broadcast broadcast;
+
+    public final AudienceMessages messages;
+
+    /** How many listeners have their seat in it here. */
+    public int seated;
 
     final Outlet oneStream;
     private final MergedStream stream;
@@ -89,7 +96,7 @@ public final class Audience extends Timetable.Entry {
     /** The highest mark that a listener has shown far above its frames, until the brokers have been told. */
     Mark listenersMark = Mark.NONE;
 
-    Audience(long room, Env env, Sender sender, Timetable<Audience> timetable) {
+    Audience(long room, Env env, Sender sender, Timetable<Audience> timetable, Consumer<Audience> onStaleBoard) {
         this.timetable = timetable;
         this.room = room;
         this.env = env;
@@ -97,6 +104,7 @@ public final class Audience extends Timetable.Entry {
         stream = new MergedStream(env.counters(), this::passOn);
         broadcast = new Broadcast(sender, env.random());
         oneStream = new Outlet(this::wake, broadcast);
+        messages = new AudienceMessages(this::onBoard, () -> onStaleBoard.accept(this));
     }
 
     /** The room's audio in the form that a listener takes. */
@@ -104,6 +112,7 @@ public final class Audience extends Timetable.Entry {
         if (takesTracks && tracks == null) {
             tracks = new Tracks(new Outlet(this::wake, new Broadcast(sender, env.random())), env.counters());
             tracks.outlet.tick(broadcast.isFeedAlive(), broadcast.speaker, env.nowNs());
+            tracks.outlet.onBoard(messages.board());
             lastTrack = 0;
         }
         return takesTracks && tracks != null ? tracks.outlet : oneStream;
@@ -190,6 +199,13 @@ public final class Audience extends Timetable.Entry {
     long tick(boolean isFeedAlive, SpeakerState speaker, long nowNs) {
         long dueNs = oneStream.tick(isFeedAlive, speaker, nowNs);
         return tracks == null ? dueNs : Math.min(dueNs, tracks.outlet.tick(isFeedAlive, speaker, nowNs));
+    }
+
+    private void onBoard(MessageBoard board) {
+        oneStream.onBoard(board);
+        if (tracks != null) {
+            tracks.outlet.onBoard(board);
+        }
     }
 
     private void noteHeld(long nowNs) {

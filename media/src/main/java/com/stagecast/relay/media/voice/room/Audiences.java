@@ -4,10 +4,12 @@ import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.directory.Vitals;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.message.RoomLog;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.media.stream.FrameSink;
 import com.stagecast.relay.media.stream.LaneMerge;
+import com.stagecast.relay.media.stream.MessageSink;
 import com.stagecast.relay.media.voice.delivery.Sender;
 import com.stagecast.relay.media.voice.delivery.Timetable;
 import com.stagecast.relay.protocol.env.Counter;
@@ -16,6 +18,7 @@ import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.listen.Track;
+import com.stagecast.relay.protocol.message.RoomItem;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -23,12 +26,13 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rooms that this server carries. Each is subscribed while somebody needs it, and leaves nothing behind. */
-public final class Audiences implements FrameSink {
+public final class Audiences implements FrameSink, MessageSink {
 
     /** Outlasts every frame in flight, so a room that is opened again cannot repeat or reorder one. */
     private static final long LINGER_NS = 2 * Timing.SECOND;
@@ -49,6 +53,7 @@ public final class Audiences implements FrameSink {
     private final Long2ObjectMap<Audience> byRoom = new Long2ObjectOpenHashMap<>();
     private final Timetable<Audience> timetable = new Timetable<>(this::tend);
 
+    private final List<Audience> withStaleBoard = new ArrayList<>();
     private final Reader payload = new Reader(new byte[0]);
     private final Counter rooms;
     private final Counter frameAgeMs;
@@ -72,7 +77,7 @@ public final class Audiences implements FrameSink {
     public Audience acquire(long room) {
         Audience audience = byRoom.get(room);
         if (audience == null) {
-            audience = new Audience(room, env, sender, timetable);
+            audience = new Audience(room, env, sender, timetable, withStaleBoard::add);
             byRoom.put(room, audience);
             timetable.add(audience);
             rooms.set(byRoom.size());
@@ -135,7 +140,40 @@ public final class Audiences implements FrameSink {
     }
 
     public long onTick(long nowNs) {
-        return Math.min(feed.onTick(), timetable.onTick(nowNs)); // the feed may pass on frames that it held
+        long dueNs = Math.min(feed.onTick(), timetable.onTick(nowNs)); // the feed may pass on frames that it held
+        for (int i = 0; i < withStaleBoard.size(); i++) {
+            withStaleBoard.get(i).messages.publish(nowNs);
+        }
+        withStaleBoard.clear();
+        return dueNs;
+    }
+
+    @Override
+    public MessageSink messages() {
+        return this;
+    }
+
+    @Override
+    public @Nullable RoomLog log(long room) {
+        Audience audience = byRoom.get(room);
+        return audience == null || isWithheld(room) ? null : audience.messages.log;
+    }
+
+    @Override
+    public void onItem(long room, Lane lane, RoomItem item) {
+        byRoom.get(room).messages.onItem(lane, item, env.nowNs());
+    }
+
+    @Override
+    public int seated(long room) {
+        Audience audience = byRoom.get(room);
+        return audience == null ? 0 : audience.seated;
+    }
+
+    @Override
+    public boolean wantsCount(long room) {
+        Audience audience = byRoom.get(room);
+        return audience != null && audience.messages.wantsCount();
     }
 
     @Override
@@ -168,7 +206,7 @@ public final class Audiences implements FrameSink {
         long nowNs = env.nowNs();
         frameAgeMs.set((nowNs - frame.captureNs()) / Timing.MS);
         Audience audience = byRoom.get(room);
-        if (audience != null && !(maySeatsBeLost.getAsBoolean() && isCapped(room))) {
+        if (audience != null && !isWithheld(room)) {
             audience.fedNs = nowNs;
             audience.attendance.excuse(nowNs);
             noteFloor(audience, Track.is(frame.grant()) ? floorGrantOf(frame) : frame.grant());
@@ -178,6 +216,10 @@ public final class Audiences implements FrameSink {
                 audience.offer(stream, frame, nowNs);
             }
         }
+    }
+
+    private boolean isWithheld(long room) {
+        return maySeatsBeLost.getAsBoolean() && isCapped(room);
     }
 
     private boolean isCapped(long id) {
@@ -211,6 +253,7 @@ public final class Audiences implements FrameSink {
         }
         Room room = mesh.catalog().room(audience.room);
         audience.ended = room == null;
+        audience.messages.tend(nowNs);
         // An ended room has no feed, but saying so would send its listeners to their standbys before they are told.
         boolean alive = audience.ended || isFeedAlive(audience.room);
         audience.unfedSinceNs = alive ? 0 : audience.unfedSinceNs == 0 ? nowNs : audience.unfedSinceNs;

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.room;
 
+import com.stagecast.relay.media.message.MessageBoard;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.Mirror;
 import com.stagecast.relay.protocol.listen.SpeakerState;
@@ -53,6 +54,12 @@ final class Mirrors {
     void onFramesHeld(long nowNs) {
         for (int i = 0; i < uses.size(); i++) {
             uses.get(i).mirror.sendFramesHeld(nowNs);
+        }
+    }
+
+    void onBoard(MessageBoard board) {
+        for (int i = 0; i < uses.size(); i++) {
+            uses.get(i).mirror.sendBoard(board);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.voice.room;
 
+import com.stagecast.relay.media.message.MessageBoard;
 import com.stagecast.relay.media.voice.delivery.Broadcast;
 import com.stagecast.relay.media.voice.delivery.Mirror;
 import com.stagecast.relay.media.voice.delivery.RoomAudio;
@@ -69,6 +70,11 @@ public final class Outlet implements RoomAudio {
         }
         broadcast.speaker = speaker;
         return broadcast.onTick(isFeedAlive, nowNs);
+    }
+
+    void onBoard(MessageBoard board) {
+        broadcast.setBoard(board);
+        mirrors.onBoard(board);
     }
 
     void onFramesHeld(long nowNs) {

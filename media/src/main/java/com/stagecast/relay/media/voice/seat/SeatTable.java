@@ -111,6 +111,7 @@ public final class SeatTable {
     private void add(Seat seat, Seat.State state, int change) {
         reporters += state == Seat.State.SEATED && seat.reportsQueue() ? change : 0;
         strained += state == Seat.State.SEATED && seat.strained ? change : 0;
+        seat.audience.seated += state == Seat.State.SEATED ? change : 0;
         counts[state.ordinal()] += change;
         byState[state.ordinal()].add(change);
     }

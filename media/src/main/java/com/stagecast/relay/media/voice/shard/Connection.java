@@ -57,9 +57,9 @@ public final class Connection implements Liveness.Listener {
     }
 
     /** The hub has made it a seat, which is yet to be confirmed. */
-    public void onReserved(SeatAtHub itsSeat, RoomAudio audio) {
+    public void onReserved(SeatAtHub itsSeat, RoomAudio audio, int interests) {
         seat = itsSeat;
-        playback = new Playback(server, audio, session);
+        playback = new Playback(server, audio, session, interests);
     }
 
     /** The seat is a join's, and now waits for its room's feed and the directory. */
@@ -83,6 +83,7 @@ public final class Connection implements Liveness.Listener {
         sit();
         welcome(joined, advice, nowNs);
         playback().catchUp(Mark.NONE, Mark.LAST, nowNs);
+        playback().greet();
     }
 
     /** Takes the name of the listener's server. Without one, or if that is absent, the listener is covered at once. */
@@ -274,6 +275,7 @@ public final class Connection implements Liveness.Listener {
             switch (request) {
                 case Request.Ping ping -> onPing(ping, nowNs);
                 case Request.Resend resend -> playback().onResend(resend, nowNs);
+                case Request.ResendMessages resend -> playback().onWanted(resend.wanted(), nowNs);
                 case Request.Cover cover -> {
                     onMark(cover.after());
                     playback().onCover(cover, nowNs);

@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.listen.TicketRequest;
+import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.secure.Acceptor;
 import com.stagecast.relay.protocol.secure.Aead;
 import com.stagecast.relay.protocol.secure.Caller;
@@ -122,18 +123,17 @@ public final class Connections implements Guests {
         }
         if (hello.caller() == Caller.TOKEN) {
             JoinRequest request = JoinRequest.read(new Reader(hello.body()));
-            Hub.Applicant applicant = connect(hello, request.takes(), onChecked);
+            Hub.Applicant applicant = connect(hello, request.takes(), request.interests(), onChecked);
             gate.onJoin();
             toHub.send(() -> hub.join(applicant, request, hello.offeredNs()));
         } else {
             TicketRequest request = hello.body().length == 0
-                    ? new TicketRequest(Playback.NOBODY, false, Takes.ONE_STREAM)
+                    ? new TicketRequest(Playback.NOBODY, false, Takes.ONE_STREAM, Interests.NONE)
                     : TicketRequest.read(new Reader(hello.body()));
-            Hub.Applicant applicant = connect(hello, request.takes(), onChecked);
+            Hub.Applicant applicant = connect(hello, request.takes(), request.interests(), onChecked);
             if (request.restored()) {
                 shared.links().onRejoin(env.nowNs());
-                gate.restores.add(
-                        applicant.address(), false, new Restore(applicant.connection(), hello, request.takes()));
+                gate.restores.add(applicant.address(), false, new Restore(applicant.connection(), hello, request));
             } else {
                 gate.onStandby();
                 toHub.send(() -> hub.standBy(applicant, hello.ticket(), request.itsServer()));
@@ -204,30 +204,30 @@ public final class Connections implements Guests {
         replies.step(nowNs);
     }
 
-    private Hub.Applicant connect(Acceptor.Hello hello, Takes takes, Consumer<Boolean> onChecked) {
+    private Hub.Applicant connect(Acceptor.Hello hello, Takes takes, int interests, Consumer<Boolean> onChecked) {
         Session session = hello.session();
         Connection connection = new Connection(shared, session, hello.arrivedNs());
         bySession.put(session.id(), connection);
         round.add(connection);
-        return new Hub.Applicant(connection, session.peer(), takes, onChecked);
+        return new Hub.Applicant(connection, session.peer(), takes, interests, onChecked);
     }
 
     /** An app that waits for its turn to restore a ticket. Only its opened hello tells it from a standby. */
     private final class Restore implements AdmissionQueue.Join {
         private final Connection connection;
         private final Acceptor.Hello hello;
-        private final Takes takes;
+        private final TicketRequest request;
 
-        Restore(Connection connection, Acceptor.Hello hello, Takes takes) {
-            this.takes = takes;
+        Restore(Connection connection, Acceptor.Hello hello, TicketRequest request) {
+            this.request = request;
             this.connection = connection;
             this.hello = hello;
         }
 
         @Override
         public void start(AdmissionQueue.Turn turn) {
-            Hub.Applicant applicant =
-                    new Hub.Applicant(connection, hello.session().peer(), takes, _ -> turn.end(true));
+            Hub.Applicant applicant = new Hub.Applicant(
+                    connection, hello.session().peer(), request.takes(), request.interests(), _ -> turn.end(true));
             gate.onJoin();
             toHub.send(() -> hub.restore(applicant, hello.ticket(), hello.offeredNs()));
             turn.onWorked();

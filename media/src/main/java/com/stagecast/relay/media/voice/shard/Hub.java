@@ -13,7 +13,7 @@ public interface Hub {
      *
      * @param onChecked for the connection's thread: takes whether the token was genuine
      */
-    record Applicant(Connection connection, Address address, Takes takes, Consumer<Boolean> onChecked) {}
+    record Applicant(Connection connection, Address address, Takes takes, int interests, Consumer<Boolean> onChecked) {}
 
     void join(Applicant applicant, JoinRequest request, long begunNs);
 

@@ -172,6 +172,17 @@ final class LinkBudget {
         }
     }
 
+    /** Messages are repaired out of the first half of what may be owed, and not on a link that is slow or filling. */
+    boolean hasRoomForMessages(long nowNs) {
+        owe(0, nowNs);
+        return owed < terms().mostOwed / 2f && !isFilling(nowNs) && thinning() == null;
+    }
+
+    /** It has been sent messages out of turn, as long as so many frames. */
+    void onMessagesSent(int frames, long nowNs) {
+        owe((frames + 1) * price(), nowNs);
+    }
+
     /** From now on it is, or is not, sent cover that it has asked for. */
     void setCovered(boolean isCovered, long nowNs) {
         owe(0, nowNs);

@@ -7,6 +7,9 @@ import com.stagecast.relay.media.voice.delivery.RoomAudio;
 import com.stagecast.relay.media.voice.load.Thinning;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.message.Interests;
+import com.stagecast.relay.protocol.message.ItemSection;
+import com.stagecast.relay.protocol.message.Wanted;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Timing;
 
@@ -25,6 +28,12 @@ final class Playback extends Recipient {
     /** Stands for the server of a listener who has none. No node has this name, so it is never absent. */
     static final String NOBODY = "?";
 
+    /** Enough for all that one sender may retain. */
+    private static final int GREETING_DATAGRAMS = 5;
+
+    /** What a link's budget counts as one frame. */
+    private static final int FRAME_BYTES = 100;
+
     final LinkBudget budget;
 
     private final Shared server;
@@ -36,12 +45,14 @@ final class Playback extends Recipient {
     private boolean isSeated;
     private boolean inDoubt;
     private boolean isThinned;
+    private final byte interests;
     private byte repeats;
     private byte behindRounds; // for which it still gets the largest bundles
     private int helpedAfter; // the hash of the mark in its last request for cover or a repair
 
-    Playback(Shared server, RoomAudio audio, Session session) {
+    Playback(Shared server, RoomAudio audio, Session session, int interests) {
         super(session, server.env().random());
+        this.interests = (byte) interests;
         this.server = server;
         this.audio = audio;
         budget = new LinkBudget(server, session.id());
@@ -50,6 +61,35 @@ final class Playback extends Recipient {
     @Override
     protected boolean isStandby() {
         return !isSeated;
+    }
+
+    @Override
+    protected int interests() {
+        return interests;
+    }
+
+    /** Sends a newcomer the retained messages. A server with no time to spare sends one datagram, and is asked for the rest later. */
+    void greet() {
+        if (interests != Interests.NONE) {
+            int most = server.pace().isBusy() ? 1 : GREETING_DATAGRAMS;
+            broadcast().sendItems(this, broadcast().board().greeting(interests), ItemSection.GREETING, most);
+        }
+    }
+
+    /** Answers with one datagram, out of what the link's budget has to spare beside the audio's repairs. */
+    void onWanted(Wanted wanted, long nowNs) {
+        if (server.pace().isBusy()) {
+            server.env().counters().dropped("resend_while_busy").increment();
+        } else if (!budget.hasRoomForMessages(nowNs)) {
+            server.env().counters().dropped("resend_to_slow_link").increment();
+        } else if ((interests & Interests.MESSAGES) != 0 && !inDoubt) {
+            int bytes = broadcast().sendItems(this, broadcast().board().answer(wanted), 0, 1);
+            if (bytes > 0) {
+                spentUntilNs += ALLOWANCE.costNs();
+                budget.onMessagesSent(bytes / FRAME_BYTES, nowNs);
+                server.env().counters().get("message_repairs_total").increment();
+            }
+        }
     }
 
     /** From now on it plays unasked. */

@@ -1,0 +1,2 @@
+/** What brokers, bridges and voice servers keep of a room's messages. */
+package com.stagecast.relay.media.message;
