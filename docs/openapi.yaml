@@ -33,6 +33,7 @@ paths:
                 record: { type: boolean, default: false, description: Records the room from its start. }
                 empty_timeout_s: { type: integer, minimum: 0, maximum: 2592000, default: 0, description: "Ends the room when it has had no listener, no speaker and no event for this long. 0 means never." }
                 max_listeners: { type: integer, minimum: 0, maximum: 100000000, default: 0, description: "The most listeners in all cells together. 0 means no limit." }
+                reactions: { type: array, maxItems: 16, items: { type: string }, default: [], description: "The names under which listeners can react, of up to 32 bytes each. Empty means clap, heart, laugh, like and wow." }
       responses:
         "201": { $ref: "#/components/responses/Room" }
         default: { $ref: "#/components/responses/Error" }
@@ -430,6 +431,93 @@ paths:
                   silent_cells: { $ref: "#/components/schemas/SilentCells" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/rooms/{room}/reactions:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    get:
+      operationId: GetReactions
+      summary: Read the totals of a room's reactions
+      responses:
+        "200":
+          description: Every reaction of the room.
+          content: { application/json: { schema: { $ref: "#/components/schemas/RoomReactions" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/hands:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    get:
+      operationId: ListHands
+      summary: List the raised hands, in the order in which they were raised
+      parameters:
+        - { name: after, in: query, description: The last page's `next`., schema: { type: string, default: "" } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200, default: 100 } }
+      responses:
+        "200":
+          description: One page, which may be short. `next` is empty on the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  hands:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        participant: { type: string }
+                        raised_at_ms: { type: integer }
+                        cell: { type: string }
+                  next: { type: string }
+                  complete: { $ref: "#/components/schemas/Complete" }
+                  silent_cells: { $ref: "#/components/schemas/SilentCells" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: LowerHands
+      summary: Lower every hand that has been raised by now
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/hands/{participant}:
+    parameters: [{ $ref: "#/components/parameters/Room" }, { $ref: "#/components/parameters/Participant" }]
+    delete:
+      operationId: LowerHand
+      summary: Lower one participant's hand, if it is up
+      parameters: [{ $ref: "#/components/parameters/RequestId" }]
+      responses:
+        "200": { $ref: "#/components/responses/Room" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/rooms/{room}/hand-events:
+    parameters: [{ $ref: "#/components/parameters/Room" }]
+    get:
+      operationId: ListHandEvents
+      summary: Read which hands have gone up and down
+      parameters:
+        - { name: cursor, in: query, description: From the last page. Empty means now., schema: { type: string, default: "" } }
+      responses:
+        "200":
+          description: Up to 200 events from each cell, and one more for each hand that is still up in another.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  events:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        participant: { type: string }
+                        raised: { type: boolean }
+                        raised_at_ms: { type: integer }
+                        cell: { type: string }
+                  cursor: { type: string }
+                  missed: { $ref: "#/components/schemas/Missed" }
+                  complete: { $ref: "#/components/schemas/Complete" }
+                  silent_cells: { $ref: "#/components/schemas/SilentCells" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/rooms/{room}/recording:
     parameters: [{ $ref: "#/components/parameters/Room" }]
     put:
@@ -486,7 +574,7 @@ paths:
         - { name: room, in: query, description: Empty means every room., schema: { type: string, default: "" } }
         - { name: after, in: query, description: The last page's `next`., schema: { type: integer, default: 0 } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
-        - { name: also, in: query, description: "`mixes` adds the events about mixes.", schema: { type: string, default: "" } }
+        - { name: also, in: query, description: "`mixes`, `reactions`, or both with a comma between, adds those events.", schema: { type: string, default: "" } }
       responses:
         "200":
           description: One page.
@@ -912,6 +1000,11 @@ components:
         stage_revision: { type: integer, description: "Rises with each grant, and with each call about the floor or the stage, even if that changes nothing." }
         recording_revision: { type: integer, description: "Rises with each call that starts or stops its recording, even if that changes nothing." }
 
+    RoomReactions:
+      type: object
+      properties:
+        totals: { type: object, additionalProperties: { type: integer }, description: The running total of each name. }
+
     StageVoice:
       type: object
       required: [participant]
@@ -989,12 +1082,13 @@ components:
               type:
                 type: string
                 enum: [room_created, room_ended, cells_assigned, floor_granted, floor_revoked, participant_removed,
-                  speaker_connected, speaker_lost, stage_changed, backup_took_over, recording_finished, mix_limit_reached, mix_failed]
+                  speaker_connected, speaker_lost, stage_changed, backup_took_over, recording_finished, mix_limit_reached, mix_failed, reactions_counted]
               at_ms: { type: integer, description: Unix time on one member's clock. Order by `id`. }
               room: { type: string }
               room_id: { type: integer }
               participant: { type: string }
               grant: { type: integer }
+              reactions: { $ref: "#/components/schemas/RoomReactions" }
               recording: { $ref: "#/components/schemas/Recording" }
               totals:
                 description: Only in `room_ended`.

@@ -126,6 +126,8 @@ class OpenApiTest {
                     .isEqualTo(Json.MAPPER.valueToTree(type.getRawClass().getEnumConstants()));
         } else if (type.isCollectionLikeType()) {
             assertDescribes(schema.path("items"), type.getContentType());
+        } else if (type.isMapLikeType()) {
+            assertDescribes(schema.path("additionalProperties"), type.getContentType());
         } else if (jsonType(type).equals("object")) {
             Map<String, JavaType> fields = fieldsOf(type.getRawClass());
             assertThat(schema.path("properties").fieldNames())
@@ -147,7 +149,9 @@ class OpenApiTest {
         if (type.hasRawClass(double.class)) {
             return "number";
         }
-        return type.isRecordType() ? "object" : type.hasRawClass(boolean.class) ? "boolean" : "integer";
+        return type.isRecordType() || type.isMapLikeType()
+                ? "object"
+                : type.hasRawClass(boolean.class) ? "boolean" : "integer";
     }
 
     private static Map<String, JavaType> fieldsOf(Class<?> type) {

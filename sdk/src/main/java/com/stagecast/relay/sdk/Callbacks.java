@@ -16,6 +16,7 @@ import com.stagecast.relay.sdk.listen.Voice;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import java.util.List;
+import java.util.Map;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ abstract class Callbacks {
         private final boolean wantsVoices;
         private final boolean wantsMessages;
         private final boolean wantsListenerCount;
+        private final boolean wantsReactions;
 
         /** Make it on the application's thread, since a machine is built under its client's lock. */
         OfListener(ListenerEvents application) {
@@ -56,6 +58,7 @@ abstract class Callbacks {
             wantsVoices = application.wantsVoices();
             wantsMessages = application.wantsMessages();
             wantsListenerCount = application.wantsListenerCount();
+            wantsReactions = application.wantsReactions();
             this.application = application;
         }
 
@@ -164,6 +167,21 @@ abstract class Callbacks {
         @Override
         public void onSpeakerNamed(long grant, String participant) {
             call("onSpeakerNamed", () -> application.onSpeakerNamed(grant, participant));
+        }
+
+        @Override
+        public boolean wantsReactions() {
+            return wantsReactions;
+        }
+
+        @Override
+        public void onReactions(Map<String, Long> totals) {
+            call("onReactions", () -> application.onReactions(totals));
+        }
+
+        @Override
+        public void onHandLowered() {
+            call("onHandLowered", application::onHandLowered);
         }
     }
 

@@ -82,6 +82,26 @@ public final class Listener implements AutoCloseable {
         });
     }
 
+    /**
+     * Adds to the room's total of one of its reactions. The relay ignores a name that the room does not have. A seat adds five a second,
+     * and whatever is beyond the 20 that may wait here is dropped.
+     *
+     * @throws IllegalArgumentException if the name does not have 1 to 32 bytes, or the count is below 1
+     */
+    public void react(String name, int count) {
+        ListenerMachine.checkReaction(name, count);
+        loop.post(() -> loop.machine().machine.react(name, count));
+    }
+
+    /** The hand stays up until {@link #lowerHand}, {@link ListenerEvents#onHandLowered}, or the listener leaves the room. */
+    public void raiseHand() {
+        loop.post(() -> loop.machine().machine.raiseHand());
+    }
+
+    public void lowerHand() {
+        loop.post(() -> loop.machine().machine.lowerHand());
+    }
+
     public ListenerStats stats() {
         return loop.ask(current -> current.machine.stats());
     }

@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.RoomQuality;
+import com.stagecast.relay.control.ops.RoomReactions;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import java.util.List;
@@ -36,7 +37,9 @@ public final class Endpoints {
                             "empty_timeout_s",
                             0,
                             "max_listeners",
-                            0)),
+                            0,
+                            "reactions",
+                            List.of())),
             Endpoint.of("GET /v1/rooms", Read.ListRooms.class, Read.RoomPage.class)
                     .withDefaults(PAGE),
             Endpoint.of("GET /v1/rooms/{room}", Read.GetRoom.class, RoomInfo.class),
@@ -70,6 +73,14 @@ public final class Endpoints {
                     Write.RemoveParticipant.class,
                     RoomInfo.class),
             Endpoint.of("GET /v1/rooms/{room}/presence", Read.ListPresence.class, Read.PresencePage.class)
+                    .withDefaults(Map.of("cursor", "")),
+            Endpoint.of("GET /v1/rooms/{room}/reactions", Read.GetReactions.class, RoomReactions.class),
+            Endpoint.of("GET /v1/rooms/{room}/hands", Read.ListHands.class, Read.HandPage.class)
+                    .withDefaults(PAGE),
+            Endpoint.of("DELETE /v1/rooms/{room}/hands", Write.LowerHands.class, RoomInfo.class)
+                    .withFixed("participant", ""),
+            Endpoint.of("DELETE /v1/rooms/{room}/hands/{participant}", Write.LowerHands.class, RoomInfo.class),
+            Endpoint.of("GET /v1/rooms/{room}/hand-events", Read.ListHandEvents.class, Read.HandEventPage.class)
                     .withDefaults(Map.of("cursor", "")),
             Endpoint.of("PUT /v1/rooms/{room}/recording", Write.StartRecording.class, RoomInfo.class)
                     .withDefaults(ANY_REVISION),

@@ -24,6 +24,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.RoomReactions;
 import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.core.directory.CanaryState;
@@ -57,6 +58,7 @@ public final class Json {
                     CanaryState.class, type -> type.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.SET)))
             .withConfigOverride(RecordingInfo.class, Json::mayBeLeftOut)
             .withConfigOverride(RoomTotals.class, Json::mayBeLeftOut)
+            .withConfigOverride(RoomReactions.class, Json::mayBeLeftOut)
             .addModule(new SimpleModule()
                     .addSerializer(Address.class, new AddressWriter())
                     .addDeserializer(Address.class, new AddressReader())

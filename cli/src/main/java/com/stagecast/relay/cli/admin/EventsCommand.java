@@ -27,10 +27,14 @@ public final class EventsCommand implements Callable<Integer> {
     @Option(names = "--follow", description = "Go on printing new ones.")
     private boolean follow;
 
+    @Option(names = "--reactions", description = "The totals of reactions too.")
+    private boolean reactions;
+
     @Override
     public Integer call() throws IOException {
         while (true) {
-            Read.EventPage page = api.call(new Read.ListEvents(room, after, RequestChecks.MAX_PAGE));
+            Read.EventPage page = api.call(new Read.ListEvents(
+                    room, after, RequestChecks.MAX_PAGE, reactions ? Read.ListEvents.ALL : Read.ListEvents.MIXES));
             if (page.missed()) {
                 api.note(
                         page.next() < after

@@ -5,6 +5,7 @@ import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.protocol.name.Names;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +62,14 @@ public final class RoomCommand {
                             defaultValue = "0",
                             paramLabel = "N",
                             description = "Refuse listeners beyond this many.")
-                    int maxListeners)
+                    int maxListeners,
+            @Option(
+                            names = "--reactions",
+                            split = ",",
+                            paramLabel = "NAME",
+                            description = "What listeners can react with (default: clap, heart, laugh, like and wow).")
+                    @Nullable
+                    List<String> reactions)
             throws IOException {
         api.run(new Write.CreateRoom(
                 room,
@@ -71,7 +79,8 @@ public final class RoomCommand {
                 tier,
                 record,
                 emptyTimeoutS,
-                maxListeners));
+                maxListeners,
+                Objects.requireNonNullElse(reactions, List.of())));
     }
 
     @Command(description = "List every room.")
@@ -159,6 +168,42 @@ public final class RoomCommand {
             throws IOException {
         api.run(new Write.RemoveParticipant(room, participant));
         api.note("Removed, whether present or not. Only a token dated over a minute from now admits them.");
+    }
+
+    @Command(description = "Show the totals of a room's reactions.")
+    void reactions(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
+        api.run(new Read.GetReactions(room));
+    }
+
+    @Command(description = "List a room's raised hands, in the order in which they were raised.")
+    void hands(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
+        List<Read.Hand> hands = new ArrayList<>();
+        SortedSet<String> silentCells = new TreeSet<>();
+        String after = "";
+        do {
+            Read.HandPage page = api.call(new Read.ListHands(room, after, RequestChecks.MAX_LISTENER_PAGE));
+            hands.addAll(page.hands());
+            silentCells.addAll(page.silentCells());
+            after = page.next();
+        } while (!after.isEmpty());
+        api.print(hands);
+        if (!silentCells.isEmpty()) {
+            api.note("These cells did not answer, so their hands may be missing: " + String.join(", ", silentCells));
+        }
+    }
+
+    @Command(name = "lower-hand", description = "Lower a participant's hand.")
+    void lowerHand(
+            @Mixin Api api,
+            @Parameters(paramLabel = "ROOM") String room,
+            @Parameters(paramLabel = "PARTICIPANT") String participant)
+            throws IOException {
+        api.run(new Write.LowerHands(room, Names.participant(participant)));
+    }
+
+    @Command(name = "lower-hands", description = "Lower all of a room's hands.")
+    void lowerHands(@Mixin Api api, @Parameters(paramLabel = "ROOM") String room) throws IOException {
+        api.run(new Write.LowerHands(room));
     }
 
     @Command(description = "Show who has come and gone since a cursor.")

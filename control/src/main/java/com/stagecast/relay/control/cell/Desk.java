@@ -3,6 +3,7 @@ package com.stagecast.relay.control.cell;
 import com.stagecast.relay.control.directory.Command;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.seating.CellSeats;
+import com.stagecast.relay.control.seating.RaisedHands;
 import com.stagecast.relay.control.seating.ServerLease;
 import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Batch;
@@ -37,6 +38,7 @@ final class Desk {
     private final Env env;
     private final Directory directory;
     private final CellSeats table;
+    private final RaisedHands hands;
     private final Committer committer;
     private final Lookout lookout;
     private final BooleanSupplier isFull;
@@ -78,6 +80,7 @@ final class Desk {
             Env env,
             Directory directory,
             CellSeats table,
+            RaisedHands hands,
             Committer committer,
             Lookout lookout,
             Caps caps,
@@ -88,6 +91,7 @@ final class Desk {
         this.env = env;
         this.directory = directory;
         this.table = table;
+        this.hands = hands;
         this.committer = committer;
         this.lookout = lookout;
         this.isFull = isFull;
@@ -231,7 +235,11 @@ final class Desk {
                 }
                 uncommitted.add(seat.at(Math.max(committed, report.highest())));
             }
-            verdicts.add(table.report(account.lease, report).with(ruling));
+            Verdict verdict = table.report(account.lease, report);
+            if (verdict.seated() <= report.seated()) { // Otherwise a newer session has ended this one.
+                hands.onReport(report);
+            }
+            verdicts.add(verdict.with(ruling));
         }
         tell(server, givenAway, DirectoryMessage.GivenAway::new);
         Taken taken = new Taken(new DirectoryMessage.Recorded(batch.lease(), batch.number(), verdicts), uncommitted);

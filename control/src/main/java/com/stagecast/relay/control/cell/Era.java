@@ -4,6 +4,7 @@ import com.stagecast.relay.control.counts.CountLog;
 import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.seating.CellSeats;
+import com.stagecast.relay.control.seating.RaisedHands;
 import com.stagecast.relay.control.seating.ServerLease;
 import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.core.NodeContext;
@@ -27,6 +28,7 @@ final class Era implements CellSeats.Watcher {
     final CellSeats table;
     final CountLog counts;
     final PresenceLog presence = new PresenceLog();
+    final RaisedHands hands = new RaisedHands();
 
     private final Mesh mesh;
     private final Lookout lookout;
@@ -62,6 +64,7 @@ final class Era implements CellSeats.Watcher {
                 context.env(),
                 directory,
                 table,
+                hands,
                 committer,
                 lookout,
                 caps,
@@ -99,6 +102,7 @@ final class Era implements CellSeats.Watcher {
         if (nowNs >= forgetAtNs) {
             forgetAtNs = nowNs + Upkeep.SWEEP_NS;
             presence.forget(mesh.catalog()::hasEnded);
+            hands.forget(mesh.catalog()::hasEnded);
         }
     }
 
@@ -117,6 +121,9 @@ final class Era implements CellSeats.Watcher {
 
     @Override
     public void onPresence(Seat.At session, boolean present) {
+        if (!present) {
+            hands.onDeparture(session);
+        }
         caps.onPresence(session.seat());
         limit.onPresence(session.seat());
         presence.record(new PresenceLog.Event(

@@ -7,6 +7,7 @@ import com.stagecast.relay.control.directory.Directory;
 import com.stagecast.relay.control.lead.Duty;
 import com.stagecast.relay.control.lead.Stewardship;
 import com.stagecast.relay.control.seating.CellSeats;
+import com.stagecast.relay.control.seating.RaisedHands;
 import com.stagecast.relay.control.seating.SeatClaim;
 import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.PresenceLog;
@@ -161,6 +162,11 @@ public final class RoomServer implements Machine, CellRecords {
     @Override
     public PresenceLog presence() {
         return Objects.requireNonNull(era).presence;
+    }
+
+    @Override
+    public RaisedHands hands() {
+        return Objects.requireNonNull(era).hands;
     }
 
     @Override

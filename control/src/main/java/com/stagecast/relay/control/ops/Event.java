@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param grant the room's grant after the event
  * @param recording only in {@link Type#RECORDING_FINISHED}
  * @param totals only in {@link Type#ROOM_ENDED}
+ * @param reactions only in {@link Type#REACTIONS_COUNTED}
  */
 public record Event(
         long id,
@@ -21,7 +22,22 @@ public record Event(
         String participant,
         long grant,
         @Nullable RecordingInfo recording,
-        @Nullable RoomTotals totals) {
+        @Nullable RoomTotals totals,
+        @Nullable RoomReactions reactions) {
+
+    public Event(
+            long id,
+            Type type,
+            long atMs,
+            String room,
+            long roomId,
+            String participant,
+            long grant,
+            @Nullable RecordingInfo recording,
+            @Nullable RoomTotals totals) {
+        this(id, type, atMs, room, roomId, participant, grant, recording, totals, null);
+    }
+
     public Event(long id, Type type, long atMs, String room, long roomId, String participant, long grant) {
         this(id, type, atMs, room, roomId, participant, grant, null, null);
     }
@@ -39,7 +55,8 @@ public record Event(
         BACKUP_TOOK_OVER(9),
         RECORDING_FINISHED(10),
         MIX_LIMIT_REACHED(11),
-        MIX_FAILED(12);
+        MIX_FAILED(12),
+        REACTIONS_COUNTED(60);
 
         private final int tag;
 

@@ -34,10 +34,12 @@ public sealed interface Read<A> extends Request<A> {
     /**
      * The events after an event's id, of one room or, with the empty name, of all.
      *
-     * @param also {@link #MIXES} for the events about mixes too, which the client of 0.5.0 cannot read, or else empty
+     * @param also which of {@link #MIXES} and {@link #REACTIONS} to give too, with a comma between. The client of 0.5.0 can read neither
      */
     record ListEvents(String room, long after, int limit, String also) implements Read<EventPage> {
         public static final String MIXES = "mixes";
+        public static final String REACTIONS = "reactions";
+        public static final String ALL = MIXES + "," + REACTIONS;
 
         public ListEvents(String room, long after, int limit) {
             this(room, after, limit, MIXES);
@@ -45,12 +47,22 @@ public sealed interface Read<A> extends Request<A> {
 
         public boolean wants(Event event) {
             boolean isOfMix = event.type() == Event.Type.MIX_LIMIT_REACHED || event.type() == Event.Type.MIX_FAILED;
-            return (room.isEmpty() || room.equals(event.room())) && (!isOfMix || also.equals(MIXES));
+            return (room.isEmpty() || room.equals(event.room()))
+                    && (!isOfMix || also.contains(MIXES))
+                    && (event.type() != Event.Type.REACTIONS_COUNTED || also.contains(REACTIONS));
         }
     }
 
     /** Who came and went since a cursor that an earlier page gave. The empty cursor means now. */
     record ListPresence(String room, String cursor) implements Read<PresencePage> {}
+
+    record GetReactions(String room) implements Read<RoomReactions> {}
+
+    /** A room's hands in the order in which they were raised, after the {@code next} of an earlier page, or from the first with the empty text. */
+    record ListHands(String room, String after, int limit) implements Read<HandPage> {}
+
+    /** Which hands went up and down since a cursor that an earlier page gave. The empty cursor means now. */
+    record ListHandEvents(String room, String cursor) implements Read<HandEventPage> {}
 
     /** Recordings, newest first, of one room or, with the empty name, of all. They start below an id, or with 0 at the newest. */
     record ListRecordings(String room, long before, int limit) implements Read<RecordingPage> {}
@@ -163,6 +175,17 @@ public sealed interface Read<A> extends Request<A> {
 
     /** Of the events of one participant and cell, the last is true. So is the last of all of a participant's. */
     record Presence(String participant, long generation, boolean present, String cell) {}
+
+    /** A page that is not the last may be short. */
+    record HandPage(List<Hand> hands, String next, List<String> silentCells) implements FromCells {}
+
+    record Hand(String participant, long raisedAtMs, String cell) {}
+
+    record HandEventPage(List<HandEvent> events, String cursor, boolean missed, List<String> silentCells)
+            implements FromCells {}
+
+    /** The last of a participant's events is true. */
+    record HandEvent(String participant, boolean raised, long raisedAtMs, String cell) {}
 
     /** {@code next} is where the next page starts before, or 0 on the last page. */
     record RecordingPage(List<RecordingInfo> recordings, long next) {}

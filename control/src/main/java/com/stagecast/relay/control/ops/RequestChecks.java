@@ -6,16 +6,19 @@ import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Places;
+import com.stagecast.relay.core.catalog.ReactionNames;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Role;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The limits on requests that hold whatever the registry's state. They keep each command but a message within one datagram. */
 public final class RequestChecks {
@@ -82,13 +85,19 @@ public final class RequestChecks {
                         limit(r.limit(), MAX_LISTENER_PAGE));
             case Read.ListEvents r -> {
                 require(r.after() >= 0, "an event's id cannot be negative");
-                require(List.of("", Read.ListEvents.MIXES).contains(r.also()), "also takes only \"mixes\"");
+                require(
+                        r.also().matches("|(mixes|reactions)(,(mixes|reactions))?"),
+                        "also takes only \"mixes\", \"reactions\", or both with a comma between");
                 yield new Read.ListEvents(roomOrNone(r.room()), r.after(), limit(r.limit(), MAX_PAGE), r.also());
             }
             case Read.ListRecordings r -> {
                 require(r.before() >= 0, "a recording's id cannot be negative");
                 yield new Read.ListRecordings(roomOrNone(r.room()), r.before(), limit(r.limit(), MAX_PAGE));
             }
+            case Read.GetReactions r -> new Read.GetReactions(Names.room(r.room()));
+            case Read.ListHands r ->
+                new Read.ListHands(Names.room(r.room()), r.after(), limit(r.limit(), MAX_LISTENER_PAGE));
+            case Read.ListHandEvents r -> new Read.ListHandEvents(Names.room(r.room()), r.cursor());
             case Read.ListPresence r -> new Read.ListPresence(Names.room(r.room()), r.cursor());
             case Read.GetCluster _, Read.ListWebhooks _ -> read;
         };
@@ -105,7 +114,8 @@ public final class RequestChecks {
                         w.tier(),
                         w.record(),
                         upTo(MAX_EMPTY_TIMEOUT_S, w.emptyTimeoutS(), "empty_timeout_s"),
-                        upTo(MAX_LISTENERS, w.maxListeners(), "max_listeners"));
+                        upTo(MAX_LISTENERS, w.maxListeners(), "max_listeners"),
+                        reactions(w.reactions(), w.cells()));
             case Write.EndRoom w -> {
                 require(w.expectedId() >= Write.EndRoom.ANY_ID, "a room's id cannot be negative");
                 yield new Write.EndRoom(Names.room(w.room()), w.expectedId());
@@ -136,6 +146,8 @@ public final class RequestChecks {
             case Write.RemoveParticipant w ->
                 new Write.RemoveParticipant(Names.room(w.room()), person(w.participant()));
             case Write.SendMessage w -> message(w);
+            case Write.LowerHands w ->
+                new Write.LowerHands(Names.room(w.room()), w.participant().isEmpty() ? "" : person(w.participant()));
             case Write.PutNode w -> new Write.PutNode(node(w.node()));
             case Write.RemoveNode w -> new Write.RemoveNode(Names.node(w.name()));
             case Write.PutCell w -> {
@@ -245,6 +257,21 @@ public final class RequestChecks {
                 names.stream().mapToInt(name -> name.length() + 1).sum() <= MAX_CELL_LIST_BYTES - keptBytes,
                 "a room's cells take more than " + (MAX_CELL_LIST_BYTES - keptBytes)
                         + " characters; name none to allow all");
+        return names;
+    }
+
+    /** They share the command's space with the room's cells. */
+    private static List<String> reactions(List<String> given, List<String> cells) {
+        List<String> names = given.stream().map(Names::reaction).toList();
+        require(names.size() <= ReactionNames.MOST, "a room has at most " + ReactionNames.MOST + " reactions");
+        require(names.stream().distinct().count() == names.size(), "a reaction is named twice");
+        require(
+                names.isEmpty()
+                        || Stream.concat(names.stream(), cells.stream())
+                                        .mapToInt(name -> name.getBytes(StandardCharsets.UTF_8).length + 1)
+                                        .sum()
+                                <= MAX_CELL_LIST_BYTES,
+                "a room's reactions and cells take more than " + MAX_CELL_LIST_BYTES + " bytes together");
         return names;
     }
 

@@ -2,8 +2,11 @@ package com.stagecast.relay.control.ops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.stagecast.relay.core.catalog.LoweredHands;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.catalog.ReactionNames;
 import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.protocol.wire.Tagged;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -22,6 +25,16 @@ public sealed interface Write<A> extends Request<A> {
         return this instanceof Drain || this instanceof RemoveNode || this instanceof RemoveCell;
     }
 
+    /** The level that the cluster must have before it may be logged. */
+    default int leastLevel() {
+        return this instanceof SendMessage
+                        || this instanceof LowerHands
+                        || (this instanceof CreateRoom create
+                                && !create.reactions().isEmpty())
+                ? Levels.MESSAGES
+                : Levels.FIRST;
+    }
+
     /** A write to one room. */
     sealed interface OfRoom extends Write<RoomInfo> {
         String room();
@@ -32,6 +45,7 @@ public sealed interface Write<A> extends Request<A> {
      *
      * @param cells where its listeners may sit, or empty for any cell
      * @param region where its speakers are, or empty
+     * @param reactions the names under which its listeners can react, or empty for {@link ReactionNames#DEFAULT}
      */
     record CreateRoom(
             String room,
@@ -41,8 +55,21 @@ public sealed interface Write<A> extends Request<A> {
             Tier tier,
             boolean record,
             int emptyTimeoutS,
-            int maxListeners)
+            int maxListeners,
+            List<String> reactions)
             implements OfRoom {
+        public CreateRoom(
+                String room,
+                List<String> cells,
+                RoomInfo.Handoff handoff,
+                String region,
+                Tier tier,
+                boolean record,
+                int emptyTimeoutS,
+                int maxListeners) {
+            this(room, cells, handoff, region, tier, record, emptyTimeoutS, maxListeners, List.of());
+        }
+
         public CreateRoom(String room, List<String> cells, RoomInfo.Handoff handoff, String region, Tier tier) {
             this(room, cells, handoff, region, tier, false, 0, 0);
         }
@@ -60,11 +87,15 @@ public sealed interface Write<A> extends Request<A> {
         }
 
         public CreateRoom withRecording(boolean records) {
-            return new CreateRoom(room, cells, handoff, region, tier, records, emptyTimeoutS, maxListeners);
+            return new CreateRoom(room, cells, handoff, region, tier, records, emptyTimeoutS, maxListeners, reactions);
         }
 
         public CreateRoom withLimits(int timeoutS, int mostListeners) {
-            return new CreateRoom(room, cells, handoff, region, tier, record, timeoutS, mostListeners);
+            return new CreateRoom(room, cells, handoff, region, tier, record, timeoutS, mostListeners, reactions);
+        }
+
+        public CreateRoom withReactions(List<String> names) {
+            return new CreateRoom(room, cells, handoff, region, tier, record, emptyTimeoutS, maxListeners, names);
         }
 
         public boolean hasOptions() {
@@ -197,6 +228,13 @@ public sealed interface Write<A> extends Request<A> {
 
     /** A room's messages are numbered from 1, and again after a restore of the registry. The time is the relay's. */
     record Sent(long number, long sentAtMs) {}
+
+    /** Lowers the hand that a participant has raised by now, or with the empty name all of the room's. */
+    record LowerHands(String room, String participant) implements OfRoom {
+        public LowerHands(String room) {
+            this(room, LoweredHands.ALL);
+        }
+    }
 
     /** Adds a node, and its cell if that is new, or changes the address, place or seats of one. */
     record PutNode(Node node) implements Write<Change> {}

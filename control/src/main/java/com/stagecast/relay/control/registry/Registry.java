@@ -12,6 +12,7 @@ import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.audience.EmptyRooms;
 import com.stagecast.relay.control.registry.audience.QuotaKeeper;
+import com.stagecast.relay.control.registry.audience.ReactionKeeper;
 import com.stagecast.relay.control.registry.audience.Turnout;
 import com.stagecast.relay.control.registry.calls.Admissions;
 import com.stagecast.relay.control.registry.calls.Calls;
@@ -59,7 +60,6 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Capacity;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.fence.FenceMessage;
-import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedLog;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -114,6 +114,7 @@ public final class Registry implements Machine, Operations {
     private final Turnout turnout;
     private final QuotaKeeper quotas;
     private final EmptyRooms emptyRooms;
+    private final ReactionKeeper reactions;
     private final CellSurvey survey;
     private final Rolls rolls;
     private final Raises raises;
@@ -222,6 +223,8 @@ public final class Registry implements Machine, Operations {
         mesh.on(Topic.CHECKPOINTS, checkpoints::onMessage);
         messages = new MessageFeed(env, mesh, state.messages());
         mesh.on(Topic.MESSAGES, messages::onMessage);
+        reactions = new ReactionKeeper(mesh, state.signals(), log::isLeader, proposer::propose);
+        mesh.on(Topic.REACTIONS, reactions::onMessage);
         mesh.on(Topic.COUNTS, turnout::onMessage);
         mesh.on(Topic.RECORDING, recorders::onMessage);
         mesh.on(Topic.CENSUS, rolls::onMessage);
@@ -299,15 +302,28 @@ public final class Registry implements Machine, Operations {
                             "this cluster is not new: its nodes have had a catalog. If the registry has lost it, use `stagecast records restore`");
                 case Write.RaiseLevel raise -> calls.write(requestId, raise, raises.inquiryInto(raise), answer);
                 // This member may not have heard of the raise yet.
-                case Write.SendMessage message
-                when !catalog().hasLevel(Levels.MESSAGES) ->
-                    calls.catchUp(caughtUp ->
-                            sendOnceRaised(caughtUp, () -> writes.write(requestId, message, answer), answer));
+                case Write<?> write
+                when !catalog().hasLevel(write.leastLevel()) ->
+                    calls.catchUp(caughtUp -> onceRaised(
+                            write.leastLevel(), caughtUp, () -> writes.write(requestId, write, answer), answer));
                 case Write<?> write -> writes.write(requestId, write, answer);
                 case Read<?> read -> calls.catchUp(caughtUp -> read(read, takenNs, caughtUp, answer));
             }
         } catch (RefusedException e) {
             env.post(() -> done.accept(e.toAnswer()));
+        }
+    }
+
+    private void onceRaised(int level, Answer<Object> caughtUp, Runnable write, Consumer<Answer<Object>> done) {
+        if (caughtUp instanceof Answer.Failed<Object>) {
+            done.accept(caughtUp);
+        } else if (catalog().hasLevel(level)) {
+            write.run();
+        } else {
+            done.accept(new Answer.Failed<>(
+                    Problem.CONFLICT,
+                    "this call needs level " + level
+                            + ". Upgrade every node, and then run `stagecast cluster raise-level`"));
         }
     }
 
@@ -346,6 +362,7 @@ public final class Registry implements Machine, Operations {
         next = Math.min(next, Math.min(reads.onTick(now), messages.onTick(now)));
         next = Math.min(next, raises.onTick(now));
         next = Math.min(next, survey.onTick(now));
+        next = Math.min(next, reactions.onTick(now));
         next = Math.min(next, turnout.onTick(now, emptyRooms.awaitsProof(now)));
         next = Math.min(next, Math.min(diagnoses.onTick(now), stewardship.onTick(now)));
         next = Math.min(next, rolls.onTick(now, leading, proposer::propose));
@@ -415,19 +432,6 @@ public final class Registry implements Machine, Operations {
             toLeader.onNewLeader(leader, leading);
             calls.onNewLeader();
             env.counters().get("registry_leader").set(leading ? 1 : 0);
-        }
-    }
-
-    private void sendOnceRaised(Answer<Object> caughtUp, Runnable send, Consumer<Answer<Object>> done) {
-        if (caughtUp instanceof Answer.Failed<Object>) {
-            done.accept(caughtUp);
-            return;
-        }
-        try {
-            state.messages().requireLevel();
-            send.run();
-        } catch (RefusedException e) {
-            done.accept(e.toAnswer());
         }
     }
 

@@ -1,5 +1,6 @@
 package com.stagecast.relay.control.uplink;
 
+import com.stagecast.relay.control.seating.RaisedHands;
 import com.stagecast.relay.core.directory.Vitals;
 import java.util.Collection;
 import java.util.List;
@@ -31,6 +32,9 @@ public interface CellRecords {
 
     /** Like the counts and the lists, it exists only within an era. */
     PresenceLog presence();
+
+    /** The same goes for these. */
+    RaisedHands hands();
 
     /** False while listeners may be coming and going on voice servers that this member does not reach. */
     boolean isCurrent();

@@ -185,8 +185,50 @@ public sealed interface Question<R> {
         }
     }
 
+    /** The same for the events of hands. */
+    record HandEvents(long room, long from) implements Question<Presence.Reply> {
+        @Override
+        public int itemsIn(Presence.Reply reply) {
+            return reply.page().events().size();
+        }
+
+        @Override
+        public void writeReply(Writer out, Presence.Reply reply) {
+            new Presence(room, from).writeReply(out, reply);
+        }
+
+        @Override
+        public Presence.Reply readReply(Reader in) {
+            return new Presence(room, from).readReply(in);
+        }
+    }
+
     /** Which of some participants are listed. It follows a page of presence, so it skips the log, and only that page's leader replies. */
     record Listed(long era, long room, List<String> participants) implements ForSeats {}
+
+    /** A room's raised hands in order, starting after one. */
+    record Hands(long room, RaisedHand after, int limit) implements ForHands {}
+
+    /** Which of some participants have their hands up. It follows a page of events, so it skips the log. */
+    record HandsOf(long room, List<String> participants) implements ForHands {}
+
+    /** A question that is answered with hands. */
+    sealed interface ForHands extends Question<List<RaisedHand>> {
+        @Override
+        default void writeReply(Writer out, List<RaisedHand> reply) {
+            out.list(reply, (w, each) -> each.write(w));
+        }
+
+        @Override
+        default List<RaisedHand> readReply(Reader in) {
+            return bounded(in.list(RaisedHand::read), MAX_ITEMS, RaisedHand::participant);
+        }
+
+        @Override
+        default int itemsIn(List<RaisedHand> reply) {
+            return reply.size();
+        }
+    }
 
     /** A question that is answered with seats. */
     sealed interface ForSeats extends Question<List<CellRecords.Entry>> {
@@ -225,6 +267,11 @@ public sealed interface Question<R> {
             case Quality(long room) -> out.u8(30).varint(room);
             case OwnReport(long room, String participant, String server) ->
                 out.u8(31).varint(room).text(participant).text(server);
+            case Hands(long room, RaisedHand after, int limit) ->
+                after.write(out.u8(40).varint(room)).varint(limit);
+            case HandsOf(long room, List<String> participants) ->
+                out.u8(41).varint(room).list(participants, Writer::text);
+            case HandEvents(long room, long from) -> out.u8(42).varint(room).varint(from);
             case Builds() -> out.u8(20);
             case Members() -> out.u8(21);
             case Partners(String server) -> out.u8(240).text(server);
@@ -246,6 +293,9 @@ public sealed interface Question<R> {
             case 7 -> new Listed(in.varint(), in.varint(), in.list(Reader::text));
             case 20 -> new Builds();
             case 21 -> new Members();
+            case 40 -> new Hands(in.varint(), RaisedHand.read(in), Math.min(in.count(), MAX_ITEMS));
+            case 41 -> new HandsOf(in.varint(), in.list(Reader::text));
+            case 42 -> new HandEvents(in.varint(), in.varint());
             case 240 -> new Partners(in.text());
             case 30 -> new Quality(in.varint());
             case 31 -> new OwnReport(in.varint(), in.text(), in.text());

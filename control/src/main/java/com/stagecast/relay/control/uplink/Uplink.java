@@ -179,6 +179,20 @@ public final class Uplink {
                                 records.era(), records.presence().read(since.room(), since.from())));
             case Question.Listeners page ->
                 answer(from, nonce, page, () -> records.listeners(page.room(), page.after(), page.limit()));
+            case Question.Hands page ->
+                answer(from, nonce, page, () -> records.hands().page(page.room(), page.after(), page.limit()));
+            case Question.HandEvents since ->
+                answer(
+                        from,
+                        nonce,
+                        since,
+                        () -> new Question.Presence.Reply(
+                                records.era(), records.hands().events.read(since.room(), since.from())));
+            case Question.HandsOf of -> {
+                if (records.era() != 0) {
+                    reply(from, nonce, of, records.hands().of(of.room(), of.participants()));
+                }
+            }
             case Question.Find find -> answer(from, nonce, find, () -> records.find(find.room(), find.participant()));
             case Question.Listed listed -> {
                 if (listed.era() != 0 && listed.era() == records.era()) {

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.RoomInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
+import com.stagecast.relay.control.seating.RaisedHands;
 import com.stagecast.relay.control.uplink.CellRecords;
 import com.stagecast.relay.control.uplink.PresenceLog;
 import com.stagecast.relay.control.uplink.Question;
@@ -526,6 +527,11 @@ class CellSurveyTest {
     }
 
     private final class RoomServer implements CellRecords {
+        @Override
+        public RaisedHands hands() {
+            return new RaisedHands();
+        }
+
         final NavigableMap<String, Entry> seats = new TreeMap<>();
         final List<Server> servers = new ArrayList<>();
         final NavigableMap<Long, Long> crowds = new TreeMap<>();

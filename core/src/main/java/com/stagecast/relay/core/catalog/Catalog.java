@@ -36,6 +36,7 @@ public final class Catalog {
     private final NavigableMap<String, RemovedParticipant> removedParticipants = new TreeMap<>();
     private final NavigableMap<String, Denial> denials = new TreeMap<>();
     private final NavigableMap<Long, Recording> recordings = new TreeMap<>();
+    private final SignalRecords signals = new SignalRecords();
     private final Long2IntOpenHashMap removalsByRoom = new Long2IntOpenHashMap();
     private final Map<Lane, List<String>> voters = new EnumMap<>(Lane.class);
 
@@ -90,7 +91,7 @@ public final class Catalog {
 
     /** The {@link Weight} of all its records. */
     public long weight() {
-        return weight + rooms.weight();
+        return weight + rooms.weight() + signals.weight();
     }
 
     /** Whether it is as new as the registry's, as far as its role can know. */
@@ -151,6 +152,7 @@ public final class Catalog {
         List.of(nodes, cells, slots, removedParticipants, denials, recordings, removalsByRoom, voters)
                 .forEach(each -> each.clear());
         onNodesChanged();
+        signals.clear();
         unlisted.clear();
         weight = 0;
         retiredTokenKeys = 0;
@@ -172,6 +174,7 @@ public final class Catalog {
         List<Entry> others = new ArrayList<>();
         List.of(levels, nodes, cells, slots, removedParticipants, denials, recordings)
                 .forEach(each -> others.addAll(each.values()));
+        signals.addAllTo(others);
         others.removeIf(entry -> entry instanceof Node node && unlisted.contains(node.name()));
         return new Records(others, rooms.copy());
     }
@@ -363,6 +366,10 @@ public final class Catalog {
         return Collections.unmodifiableNavigableMap(recordings);
     }
 
+    public SignalRecords signals() {
+        return signals;
+    }
+
     public int retiredTokenKeyCount() {
         return retiredTokenKeys;
     }
@@ -404,6 +411,8 @@ public final class Catalog {
                 put(denials, denial.key(), denial);
             }
             case Level level -> changeLevels(all -> all.put(level.cell(), level));
+            case ReactionNames own -> signals.put(own);
+            case LoweredHands word -> signals.put(word);
             case Entry.Removal removal -> remove(removal);
         }
     }
@@ -435,6 +444,7 @@ public final class Catalog {
                 voters.clear();
             }
             case RECORDING -> weight -= Weight.of(recordings.remove(Long.valueOf(removal.key())));
+            case LOWERED_HANDS -> signals.remove(removal.key());
             case REMOVED_PARTICIPANT -> {
                 RemovedParticipant lifted = removedParticipants.remove(removal.key());
                 if (lifted != null) {
@@ -445,6 +455,7 @@ public final class Catalog {
             case ROOM -> {
                 Room ended = rooms.end(removal.key());
                 if (ended != null) {
+                    signals.endRoom(ended.id());
                     removalsByRoom.remove(ended.id());
                     Collection<RemovedParticipant> barred = removedFrom(ended.id());
                     weight -= barred.stream().mapToLong(Weight::of).sum();

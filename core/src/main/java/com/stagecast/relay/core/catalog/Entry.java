@@ -9,8 +9,18 @@ import java.util.List;
 
 /** One step in the {@link Catalog}'s history: a record that is put in place of its namesake, or one that is removed. */
 public sealed interface Entry
-        permits Node, Cell, Slot, Room, RemovedParticipant, Denial, Recording, Level, Entry.Removal {
-    /** Takes a record away. The key is the name of a node, cell or room, the id of a recording, or {@link RemovedParticipant#key()}. */
+        permits Node,
+                Cell,
+                Slot,
+                Room,
+                RemovedParticipant,
+                Denial,
+                Recording,
+                Level,
+                ReactionNames,
+                LoweredHands,
+                Entry.Removal {
+    /** Takes a record away. The key is the name of a node, cell or room, the id of a recording, or the {@code key()} of another. */
     record Removal(Kind kind, String key) implements Entry {
         /** The records that can be removed. */
         public enum Kind implements Tagged {
@@ -18,7 +28,8 @@ public sealed interface Entry
             CELL(1),
             ROOM(2),
             REMOVED_PARTICIPANT(3),
-            RECORDING(4);
+            RECORDING(4),
+            LOWERED_HANDS(60);
 
             private final int tag;
 
@@ -61,6 +72,9 @@ public sealed interface Entry
             case Denial denial -> Denial.write(out.u8(30), denial);
             case Recording recording -> recording.write(out.u8(150));
             case Level level -> out.u8(7).text(level.cell()).varint(level.number());
+            case ReactionNames own -> out.u8(60).varint(own.room()).list(own.names(), Writer::text);
+            case LoweredHands word ->
+                out.u8(61).varint(word.room()).text(word.participant()).varint(word.atMs());
             case Removal removal -> out.u8(6).choice(removal.kind()).text(removal.key());
         }
     }
@@ -143,6 +157,8 @@ public sealed interface Entry
             case 21 -> Cell.readWithSeconds(in);
             case 27 -> Cell.readWithHistory(in);
             case 30 -> Denial.read(in);
+            case 60 -> new ReactionNames(in.varint(), in.list(Reader::text));
+            case 61 -> new LoweredHands(in.varint(), in.text(), in.varint());
             case 150 -> Recording.read(in);
             case 25 -> {
                 long seal = in.u64();

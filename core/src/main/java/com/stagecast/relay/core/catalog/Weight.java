@@ -32,6 +32,13 @@ public final class Weight {
         return REMOVAL + 2 * of(participant);
     }
 
+    /** 0 for a room that has the default ones. */
+    public static long ofReactions(List<String> names) {
+        return names.isEmpty()
+                ? 0
+                : REMOVAL + names.stream().mapToLong(Weight::of).sum();
+    }
+
     /** What a directory needs for one assignment, which takes up to twice as much again while a snapshot is made. */
     public static long ofAssignment(String participant) {
         return 3 * (ASSIGNMENT + of(participant));
@@ -43,6 +50,8 @@ public final class Weight {
             case Room room -> ofRoom(room.name(), room.cells()) + room.quotas().bytes();
             case RemovedParticipant removed -> ofRemoval(removed.participant());
             case Denial denial -> 2 * ofRemoval(denial.name()); // the node's own deny-list has it too
+            case ReactionNames own -> ofReactions(own.names());
+            case LoweredHands word -> ofRemoval(word.participant());
             default -> NODE;
         };
     }

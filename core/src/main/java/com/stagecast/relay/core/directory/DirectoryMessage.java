@@ -186,8 +186,25 @@ public sealed interface DirectoryMessage {
                 out.u8(2).varint(lease).u64(recordedUs).varint(received).bool(knowsSeats);
             case Open(long nonce, long heldLease) -> out.u8(3).u64(nonce).varint(heldLease);
             case Opened(long nonce, long lease) -> out.u8(4).u64(nonce).varint(lease);
-            case Batch(long lease, long number, List<Seat.Report> seats) ->
-                out.u8(5).varint(lease).varint(number).list(seats, (to, seat) -> seat.write(to));
+            case Batch(long lease, long number, List<Seat.Report> seats) -> {
+                List<Integer> withHands = new ArrayList<>(0);
+                for (int i = 0; i < seats.size(); i++) {
+                    if (seats.get(i).hand().turn() != 0) {
+                        withHands.add(i);
+                    }
+                }
+                out.u8(withHands.isEmpty() ? 5 : 40)
+                        .varint(lease)
+                        .varint(number)
+                        .list(seats, (to, seat) -> seat.write(to));
+                yield withHands.isEmpty()
+                        ? out
+                        : out.list(
+                                withHands,
+                                (to, i) -> to.varint(i)
+                                        .varint(seats.get(i).hand().turn())
+                                        .varint(seats.get(i).hand().raisedAtMs()));
+            }
             case Recorded(long lease, long number, List<Verdict> verdicts) ->
                 out.u8(6)
                         .varint(lease)
@@ -245,9 +262,22 @@ public sealed interface DirectoryMessage {
             case 15 -> new GivenAway(in.list(Seat.At::read));
             case 30 -> new Check(in.list(Seat.At::read));
             case 31 -> new Checked(in.list(Reader::varint), in.list(Reader::varint));
+            case 40 -> readBatchWithHands(in);
             case 32 -> new Full(in.list(Reader::varint));
             default -> throw new MalformedException("unknown directory message");
         };
+    }
+
+    private static Batch readBatchWithHands(Reader in) {
+        Batch batch = new Batch(in.varint(), in.varint(), new ArrayList<>(in.list(Seat.Report::read)));
+        for (int left = in.count(); left > 0; left--) {
+            int at = in.count();
+            if (at >= batch.seats().size()) {
+                throw new MalformedException("a hand has no seat");
+            }
+            batch.seats().set(at, batch.seats().get(at).with(new Hand(in.count(), in.varint())));
+        }
+        return batch;
     }
 
     /** An upper bound on what a seat adds to a message that lists it. */
@@ -277,10 +307,13 @@ public sealed interface DirectoryMessage {
         int generations = Writer.varintBytes(report.seated())
                 + Writer.varintBytes(report.covered())
                 + Writer.varintBytes(report.joining());
+        Hand hand = report.hand();
+        int ofHand = hand.turn() == 0 ? 0 : 1 + Writer.varintBytes(hand.turn()) + Writer.varintBytes(hand.raisedAtMs());
         return Math.max(
                 bytesOf(report.seat())
                         - MAX_GENERATION_BYTES
                         + generations
+                        + ofHand
                         + 2
                         + report.cap().bytes(),
                 Verdict.MAX_BYTES);

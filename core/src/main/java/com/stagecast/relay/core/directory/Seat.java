@@ -122,9 +122,32 @@ public final class Seat {
      * @param mayTakeReserved whether a joining device has shown that it comes from a cell which its capped room has left
      * @param standing the best among its claims
      * @param cap by the server's catalog, which has the room even when the directory's does not
+     * @param hand of the seated session
      */
     public record Report(
-            Seat seat, long seated, long covered, long joining, boolean mayTakeReserved, Standing standing, Cap cap) {
+            Seat seat,
+            long seated,
+            long covered,
+            long joining,
+            boolean mayTakeReserved,
+            Standing standing,
+            Cap cap,
+            Hand hand) {
+        public Report(
+                Seat seat,
+                long seated,
+                long covered,
+                long joining,
+                boolean mayTakeReserved,
+                Standing standing,
+                Cap cap) {
+            this(seat, seated, covered, joining, mayTakeReserved, standing, cap, Hand.NONE);
+        }
+
+        public Report with(Hand other) {
+            return new Report(seat, seated, covered, joining, mayTakeReserved, standing, cap, other);
+        }
+
         public Report(Seat seat, long seated, long covered, long joining) {
             this(seat, seated, covered, joining, false, Standing.NEW, Cap.NONE);
         }
@@ -142,6 +165,7 @@ public final class Seat {
             return isBelow(seated, generation) || isBelow(covered, generation) || isBelow(joining, generation);
         }
 
+        /** Leaves out the hand, which its batch has. */
         public void write(Writer out) {
             seat.at(seated).write(out);
             out.varint(covered).varint(joining).bool(mayTakeReserved).choice(standing);

@@ -54,7 +54,9 @@ public enum Topic implements Tagged {
     /** In which regions a room's people are, from its broker in lane A to the registry's leader. */
     WHEREABOUTS(30),
     /** A backend's messages, between the registry and a broker. */
-    MESSAGES(31);
+    MESSAGES(31),
+    /** Counts of reactions, from voice servers through bridges and brokers to the registry, and their totals back. */
+    REACTIONS(40);
 
     private final int tag;
 

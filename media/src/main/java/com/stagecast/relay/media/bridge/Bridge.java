@@ -10,6 +10,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.door.DeadCells;
+import com.stagecast.relay.media.reactions.BridgeReactions;
 import com.stagecast.relay.media.recording.RecordingSink;
 import com.stagecast.relay.media.roll.RollCall;
 import com.stagecast.relay.media.stream.Bookmarks;
@@ -90,6 +91,7 @@ public final class Bridge implements Machine, FrameSink {
         teller = new Teller(env, mesh, self);
         rollCall = new RollCall(env);
         deadCells = new DeadCells.Reporter(env, mesh);
+        mesh.on(Topic.REACTIONS, new BridgeReactions(mesh.catalog(), this::brokerOf, voiceServers));
         mesh.on(Topic.ROLL, rollCall::onAnswer);
 
         mesh.on(Topic.FENCE, teller::onMessage);

@@ -11,6 +11,7 @@ import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.mesh.Topic;
 import com.stagecast.relay.media.door.DeadCells;
+import com.stagecast.relay.media.reactions.BrokerReactions;
 import com.stagecast.relay.media.stream.Forms;
 import com.stagecast.relay.media.stream.Publisher;
 import com.stagecast.relay.media.stream.RecordingRelay;
@@ -61,6 +62,7 @@ public final class Broker implements Machine {
     private final Speakers speakers;
     private final CensusTaker census;
     private final Detours detours;
+    private final BrokerReactions reactions;
     private final Counter admitted;
     private long rollCallAtNs;
     private boolean hasLeft;
@@ -114,6 +116,8 @@ public final class Broker implements Machine {
             }
         });
         mesh.on(Topic.FENCE, (from, in) -> FenceMessage.readAll(in, message -> onFence(from, message)));
+        reactions = new BrokerReactions(mesh, self, bridges);
+        mesh.on(Topic.REACTIONS, reactions::onMessage);
         mesh.on(Topic.CENSUS, census::onMessage);
     }
 
@@ -145,6 +149,7 @@ public final class Broker implements Machine {
     public long onTick() {
         witness.onTick();
         long askAtNs = Math.min(holdover.onTick(), messages.onTick());
+        askAtNs = Math.min(askAtNs, reactions.onTick(env.nowNs()));
 
         if (env.nowNs() >= rollCallAtNs) { // the pulses bring a tick often enough
             rollCallAtNs = env.nowNs() + SpeakerState.ROLL_CALL_NS;

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.directory.Generations;
+import com.stagecast.relay.core.directory.Hand;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.protocol.door.Receipt;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -19,6 +20,7 @@ public final class Claim {
     boolean needsEarlierSeat;
     boolean mayTakeReserved;
     Seat.Standing standing = Seat.Standing.NEW;
+    Hand hand = Hand.NONE;
 
     /** A later claim on the same seat, as when a listener joins again. */
     @Nullable
@@ -102,6 +104,10 @@ public final class Claim {
     /** Says that the listener of a claim that has just been made kept a standby here for a while. */
     public void onStoodBy() {
         standing = Seat.Standing.STOOD_BY;
+    }
+
+    public Hand hand() {
+        return hand;
     }
 
     /** The name of the server that stands by for it, if one does. */

@@ -1,6 +1,7 @@
 package com.stagecast.relay.media.roster;
 
 import com.stagecast.relay.core.Index;
+import com.stagecast.relay.core.directory.Hand;
 import com.stagecast.relay.core.directory.Seat;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,18 +33,24 @@ final class ClaimTable {
         long seated = 0;
         long covered = 0;
         long joining = 0;
+        Hand hand = Hand.NONE;
         boolean mayTakeReserved = false;
         Seat.Standing standing = Seat.Standing.REPLACING;
         for (Claim claim = firsts.get(seat); claim != null; claim = claim.next) {
             mayTakeReserved |= claim.mayTakeReserved;
             standing = claim.standing.compareTo(standing) > 0 ? claim.standing : standing;
             switch (claim.kind) {
-                case SEATED -> seated = Math.max(seated, claim.generation);
+                case SEATED -> {
+                    hand = claim.generation > seated || (claim.generation == seated && claim.hand.isAfter(hand))
+                            ? claim.hand
+                            : hand;
+                    seated = Math.max(seated, claim.generation);
+                }
                 case COVERED -> covered = Math.max(covered, claim.generation);
                 case FIRST_JOIN, REJOIN -> joining = Math.max(joining, claim.generation);
             }
         }
-        return new Seat.Report(seat, seated, covered, joining, mayTakeReserved, standing, cap);
+        return new Seat.Report(seat, seated, covered, joining, mayTakeReserved, standing, cap, hand);
     }
 
     /** How many seats are claimed. */

@@ -64,6 +64,9 @@ final class Outbox {
     private final SequencedSet<Seat> unreported = new LinkedHashSet<>();
 
     private final TakeUps takeUps = new TakeUps();
+    /** Seats whose hands have moved. They are sent as take-ups are, but after those, and for as long as it takes. */
+    private final SequencedSet<Seat> hands = new LinkedHashSet<>();
+
     private final Consumer<DirectoryMessage> toLeader = this::send; // made once, since a tick must not allocate
 
     /** The changed seats that were taken by ticket, and since when. Unlike a join, such a seat is in use before it is on record. */
@@ -148,6 +151,7 @@ final class Outbox {
             pending.remove(seat);
             tooEarly.remove(seat);
             unlisted.remove(seat);
+            hands.remove(seat);
         }
         if (isFree && !told) {
             changed.remove(seat);
@@ -163,6 +167,10 @@ final class Outbox {
 
     void onTakenUp(Seat seat) {
         takeUps.add(seat, env.nowNs());
+    }
+
+    void onHand(Seat seat) {
+        hands.add(seat);
     }
 
     /** The seat that has just changed was taken by a ticket. */
@@ -349,6 +357,7 @@ final class Outbox {
         tooEarly.clear();
         lastEarlyBatch = Long.MAX_VALUE;
         takeUps.clear();
+        hands.clear();
         unreported.clear();
         unreported.addAll(claims.seats());
         hearer.joining().forEach(seat -> changed(seat, false));
@@ -369,7 +378,7 @@ final class Outbox {
     private boolean maySend() {
         long answered = firstUnanswered() - 1;
         return lease != 0
-                && (hasNews() || (takeUps.size() > 0 && unanswered.size() < TAKE_UPS_WINDOW))
+                && (hasNews() || (takeUps.size() + hands.size() > 0 && unanswered.size() < TAKE_UPS_WINDOW))
                 && lastNumber < Math.max(answered, received) + DirectoryMessage.WINDOW
                 && lastNumber < answered + DirectoryMessage.MOST_UNANSWERED;
     }
@@ -379,6 +388,7 @@ final class Outbox {
         int bytes = 0;
         while (true) {
             SequencedSet<Seat> queue = changed.isEmpty() ? unreported : changed.sequencedKeySet();
+            queue = queue.isEmpty() && takeUps.size() == 0 ? hands : queue;
             Seat seat = queue.isEmpty() ? takeUps.oldest() : queue.getFirst();
             if (seat == null) {
                 break;
@@ -390,6 +400,7 @@ final class Outbox {
             }
             var _ = queue.isEmpty() ? takeUps.removeOldest() : queue.removeFirst();
             taken.add(report);
+            hands.remove(seat);
         }
         return taken;
     }

@@ -9,6 +9,7 @@ import com.stagecast.relay.core.directory.DirectoryMessage;
 import com.stagecast.relay.core.directory.DirectoryMessage.Ruling;
 import com.stagecast.relay.core.directory.DirectoryMessage.Verdict;
 import com.stagecast.relay.core.directory.Generations;
+import com.stagecast.relay.core.directory.Hand;
 import com.stagecast.relay.core.directory.Seat;
 import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Mesh;
@@ -185,6 +186,14 @@ public final class Roster {
         if (claim.kind != Claim.Kind.SEATED && claim.state == Claim.State.HELD) {
             claim.kind = Claim.Kind.SEATED;
             outbox.onTakenUp(claim.seat());
+        }
+    }
+
+    /** The directory is told when it has time. */
+    public void setHand(Claim claim, Hand hand) {
+        if (!claim.hand.equals(hand) && !isCanary(claim.seat())) {
+            claim.hand = hand;
+            outbox.onHand(claim.seat());
         }
     }
 

@@ -5,6 +5,7 @@ import com.stagecast.relay.core.admit.QueueState;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.media.door.Door;
+import com.stagecast.relay.media.reactions.ServerReactions;
 import com.stagecast.relay.media.roll.Absences;
 import com.stagecast.relay.media.roll.Patience;
 import com.stagecast.relay.media.roster.Peers;
@@ -70,6 +71,7 @@ public final class VoiceServer implements Machine {
     private final Lateness lateness = new Lateness();
     private final ThreadPace threadPace;
     private final Audiences audiences;
+    private final ServerReactions reactions;
     private final Seats seats;
     private final Round round;
     private final DeadAir deadAir;
@@ -103,7 +105,8 @@ public final class VoiceServer implements Machine {
         threadPace = new ThreadPace(sender.pace);
         audiences = new Audiences(env, mesh, sender, roster::maySeatsBeLost);
         Rules rules = new Rules(mesh.catalog(), mesh.clock(), context.self());
-        seats = new Seats(env, audiences, roster, rules, new Credentials(context, mesh));
+        reactions = new ServerReactions(env, mesh, audiences::onReactions);
+        seats = new Seats(env, mesh, reactions, audiences, roster, rules, new Credentials(context, mesh));
         round = new Round(env, seats, rules);
         deadAir = new DeadAir(env.counters(), audiences, roster.peers(), mesh.catalog());
         admission = new Admission(context, mesh, roster, rules, seats, sender.pace, sender.headroom);
@@ -208,7 +211,7 @@ public final class VoiceServer implements Machine {
         }
         absences.onTick(nowNs);
         long dueNs = Math.min(audiences.onTick(nowNs), Math.min(roster.onTick(), mesh.onTick()));
-        dueNs = Math.min(dueNs, second.onTick());
+        dueNs = Math.min(dueNs, Math.min(second.onTick(), reactions.onTick(nowNs)));
         boolean hasMore = sender.queue.sendSlice(connections.seated());
         // An empty server steps when something else wakes it, as the roster's heartbeat does ten times a second.
         return hasMore ? nowNs : seats.table.isEmpty() ? dueNs : Math.min(dueNs, stepAtNs);

@@ -35,11 +35,18 @@ public sealed interface Reply {
      * Answers a ping.
      *
      * @param onPanel whether the listener is to report each change of its strain at once
+     * @param signals only if the ping had some
      */
-    record Pong(long askedNs, long serverUs, boolean onPanel, Advice advice) implements Reply {
+    record Pong(long askedNs, long serverUs, boolean onPanel, Advice advice, Signals.@Nullable Answer signals)
+            implements Reply {
+        public Pong(long askedNs, long serverUs, boolean onPanel, Advice advice) {
+            this(askedNs, serverUs, onPanel, advice, null);
+        }
+
         @Override
         public Writer write(Writer out) {
-            return advice.write(out.u8(2).varint(askedNs).varint(serverUs).bool(onPanel));
+            advice.write(out.u8(2).varint(askedNs).varint(serverUs).bool(onPanel));
+            return signals == null ? out : signals.write(out);
         }
     }
 
@@ -154,7 +161,13 @@ public sealed interface Reply {
                         AudioKeys.read(in),
                         in.bool() ? new Joined(in.varint(), in.bytes(), Ticket.read(in)) : null,
                         Advice.read(in));
-            case 2 -> new Pong(in.varint(), in.varint(), in.bool(), Advice.read(in));
+            case 2 ->
+                new Pong(
+                        in.varint(),
+                        in.varint(),
+                        in.bool(),
+                        Advice.read(in),
+                        in.remaining() == 0 ? null : Signals.Answer.read(in));
             case 3 -> new Advice(Neighbour.read(in), Neighbour.readOptional(in));
             case 4 -> new Move(in.bool());
             case 5 -> new Challenge(in.u64());

@@ -43,6 +43,7 @@ public sealed interface Request {
      * @param strainMs how much longer than the quickest its last audio took, or as much for the share that was lost;
      *     a client may leave it out
      * @param experience for the operators; a client may leave it out too
+     * @param signals only to its server, and only from a listener that reacts or has a hand
      */
     record Ping(
             long askedNs,
@@ -51,10 +52,22 @@ public sealed interface Request {
             String other,
             String avoid,
             int strainMs,
-            @Nullable Experience experience)
+            @Nullable Experience experience,
+            @Nullable Signals signals)
             implements Request {
         public Ping(long askedNs, boolean wantsSeat, int repeats, String other, String avoid, int strainMs) {
             this(askedNs, wantsSeat, repeats, other, avoid, strainMs, null);
+        }
+
+        public Ping(
+                long askedNs,
+                boolean wantsSeat,
+                int repeats,
+                String other,
+                String avoid,
+                int strainMs,
+                @Nullable Experience experience) {
+            this(askedNs, wantsSeat, repeats, other, avoid, strainMs, experience, null);
         }
 
         @Override
@@ -66,6 +79,9 @@ public sealed interface Request {
                     .text(other)
                     .text(avoid)
                     .varint(strainMs);
+            if (signals != null) {
+                return signals.write((experience == null ? Experience.NONE : experience).write(out));
+            }
             return experience == null ? out : experience.write(out);
         }
     }
@@ -190,7 +206,8 @@ public sealed interface Request {
                         in.text(),
                         in.text(),
                         in.remaining() == 0 ? 0 : in.count(),
-                        in.remaining() == 0 ? null : Experience.read(in));
+                        in.remaining() == 0 ? null : Experience.read(in),
+                        in.remaining() == 0 ? null : Signals.read(in));
             case 2 -> new Resend(Mark.read(in), Mark.read(in));
             case 3 -> new Cover(Mark.read(in), in.remaining() == 0 ? 0 : in.u64());
             case 4 -> new Rest();

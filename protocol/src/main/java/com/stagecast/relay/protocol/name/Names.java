@@ -16,6 +16,9 @@ public final class Names {
     /** The longest name of a node or a cell. Both are in a certificate, which must fit the answer to a probe. */
     public static final int MAX_LABEL_LENGTH = 40;
 
+    /** The longest name of a reaction, in UTF-8. */
+    public static final int MAX_REACTION_BYTES = 32;
+
     /** The participant that holds a room's floor for the voices of its stage. No token lets anybody speak under this name. */
     public static final String STAGE = "@stage";
 
@@ -24,11 +27,15 @@ public final class Names {
     private Names() {}
 
     public static String room(String name) {
-        return text("a room's name", name);
+        return text("a room's name", name, MAX_BYTES);
     }
 
     public static String participant(String name) {
-        return text("a participant's name", name);
+        return text("a participant's name", name, MAX_BYTES);
+    }
+
+    public static String reaction(String name) {
+        return text("a reaction's name", name, MAX_REACTION_BYTES);
     }
 
     public static String node(String name) {
@@ -40,10 +47,10 @@ public final class Names {
     }
 
     /** Keyboards and file systems disagree on whether an accent is its own character, so both forms mean one name. */
-    private static String text(String what, String name) {
+    private static String text(String what, String name, int maxBytes) {
         String composed = Normalizer.normalize(name, Normalizer.Form.NFC);
-        if (composed.isEmpty() || composed.getBytes(UTF_8).length > MAX_BYTES) {
-            throw new IllegalArgumentException(what + " must have 1 to " + MAX_BYTES + " bytes of UTF-8");
+        if (composed.isEmpty() || composed.getBytes(UTF_8).length > maxBytes) {
+            throw new IllegalArgumentException(what + " must have 1 to " + maxBytes + " bytes of UTF-8");
         }
         if (composed.codePoints().anyMatch(Names::isUnprintable)) {
             throw new IllegalArgumentException(what + " must not hold control characters or broken Unicode");

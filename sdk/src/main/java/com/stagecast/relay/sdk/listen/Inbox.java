@@ -1,6 +1,7 @@
 package com.stagecast.relay.sdk.listen;
 
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.ReactionTotals;
 import com.stagecast.relay.protocol.listen.Request;
 import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.message.ItemSection;
@@ -64,6 +65,7 @@ final class Inbox {
     private long askAtNs = Long.MAX_VALUE;
     private int asks;
     private int listeners = -1;
+    private ReactionTotals reactions = ReactionTotals.NONE;
 
     /** @param hasSlept looks whether the device has slept, and if so calls {@link #onSleep} */
     Inbox(Env env, ListenerEvents events, Consumer<Runnable> aside, BooleanSupplier hasSlept) {
@@ -73,7 +75,8 @@ final class Inbox {
         this.hasSlept = hasSlept;
         startedNs = env.nowNs();
         interests = (events.wantsMessages() ? Interests.MESSAGES : 0)
-                | (events.wantsListenerCount() ? Interests.LISTENER_COUNT : 0);
+                | (events.wantsListenerCount() ? Interests.LISTENER_COUNT : 0)
+                | (events.wantsReactions() ? Interests.REACTIONS : 0);
     }
 
     /** Takes the body of an audio datagram, and passes over its section of items, if it has one. */
@@ -147,6 +150,12 @@ final class Inbox {
         if (value.interest() == Interests.LISTENER_COUNT && value.listeners() != listeners) {
             listeners = value.listeners();
             aside.accept(() -> events.onListenerCount(value.listeners()));
+        } else if (value.interest() == Interests.REACTIONS) {
+            ReactionTotals highest = reactions.max(ReactionTotals.read(new Reader(value.data())));
+            if (!highest.byName().equals(reactions.byName())) {
+                reactions = highest;
+                aside.accept(() -> events.onReactions(highest.byName()));
+            }
         }
     }
 

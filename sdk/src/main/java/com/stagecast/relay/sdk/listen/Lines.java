@@ -34,6 +34,7 @@ final class Lines {
     private static final int PROMPT_REFUSALS = 2;
 
     final Reports reports;
+    final Signaller signaller;
     final Backups backups = new Backups();
     private final Gate gate;
     private @Nullable Line server;
@@ -48,7 +49,8 @@ final class Lines {
     private boolean ticketIgnored;
     private int reportedMs;
 
-    Lines(Gate gate) {
+    Lines(Gate gate, Signaller signaller) {
+        this.signaller = signaller;
         this.gate = gate;
         reports = new Reports(gate);
     }
@@ -209,6 +211,14 @@ final class Lines {
         }
     }
 
+    /** Before a goodbye. Nothing repeats it. */
+    void flushSignals(long nowNs) {
+        if (server != null && signaller.hasNewsFor(server)) {
+            server.send(new Request.Ping(
+                    nowNs, true, askedRepeats | Request.COMPACT, "", "", 0, null, signaller.forPing(server, nowNs)));
+        }
+    }
+
     void hangUpAll() {
         backups.hangUpAll();
         Line.hangUp(server);
@@ -261,6 +271,7 @@ final class Lines {
             }
             newest = null;
         }
+        long signalsNs = signaller.onTick(line, nowNs);
         boolean wantsMore = Integer.bitCount(repeats) > Integer.bitCount(askedRepeats);
         boolean isOnlyNews = hasNews() && !wantsMore && (toldOnlyNews || !line.owesAnswer(nowNs));
         if (wantsMore || hasNews()) {
@@ -284,11 +295,12 @@ final class Lines {
                             name,
                             backups.failed(),
                             reportedMs,
-                            reports.forPing(nowNs)),
+                            reports.forPing(nowNs),
+                            signaller.forPing(line, nowNs)),
                     urgency,
                     nowNs);
         }
-        return line.onTick();
+        return Math.min(signalsNs, line.onTick());
     }
 
     private void dropIfDead(@Nullable Line line, long nowNs) {

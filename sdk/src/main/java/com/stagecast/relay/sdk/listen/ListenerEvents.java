@@ -5,6 +5,7 @@ import com.stagecast.relay.protocol.message.MessageSender;
 import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Frame;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a listener tells its application, on the thread that runs it. An exception from here is logged, and costs only that event. */
@@ -83,4 +84,14 @@ public interface ListenerEvents {
 
     /** About how many listen to the room has changed. It comes at most about once a second. */
     default void onListenerCount(int listeners) {}
+    /** Whether {@link #onReactions} is wanted. It is asked once. */
+    default boolean wantsReactions() {
+        return false;
+    }
+
+    /** The room's running total of each of its reactions. It comes about once a second while they change, and none ever falls. */
+    default void onReactions(Map<String, Long> totals) {}
+
+    /** The backend has lowered this listener's hand, or the listener has had no seat for a minute. It may be raised again. */
+    default void onHandLowered() {}
 }

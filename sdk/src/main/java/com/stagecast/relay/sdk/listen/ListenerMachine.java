@@ -68,7 +68,7 @@ public final class ListenerMachine implements Machine {
         boolean mayBeVoice = wantsVoices && TokenRoom.maySpeak(token);
         Takes takes = mayBeVoice ? Takes.TRACKS : wantsVoices ? Takes.TRACKS_UNLESS_MAIN : Takes.ONE_STREAM;
         gate = new Gate(env, mayBeVoice ? Names.participant(TokenRoom.participantOf(token)) : "");
-        lines = new Lines(gate);
+        lines = new Lines(gate, new Signaller(events.wantsReactions(), () -> aside.accept(events::onHandLowered)));
         meter = new QualityMeter(gate, events, aside);
         status = new Status(events, aside, gate.gaps);
         playback = new Playback(env, gate, lines, status, events, aside, this::onSleep);
@@ -147,8 +147,39 @@ public final class ListenerMachine implements Machine {
         dueNs = 0;
     }
 
+    /** Throws what {@link #react} would throw for these. */
+    public static void checkReaction(String name, int count) {
+        Names.reaction(name);
+        if (count < 1) {
+            throw new IllegalArgumentException("a reaction's count must be at least 1");
+        }
+    }
+
+    /** See {@link com.stagecast.relay.sdk.Listener#react}. */
+    public void react(String name, int count) {
+        checkReaction(name, count);
+        lines.signaller.react(Names.reaction(name), count);
+        dueNs = 0;
+    }
+
+    /** See {@link com.stagecast.relay.sdk.Listener#raiseHand}. */
+    public void raiseHand() {
+        lines.signaller.setHand(true, env.nowNs());
+        dueNs = 0;
+    }
+
+    public void lowerHand() {
+        lines.signaller.setHand(false, env.nowNs());
+        dueNs = 0;
+    }
+
+    public boolean isHandRaised() {
+        return lines.signaller.isHandUp();
+    }
+
     /** Says goodbye, so that the seat is free at once. */
     public void leave() {
+        lines.flushSignals(env.nowNs());
         end(Cause.LEFT);
     }
 
@@ -304,6 +335,7 @@ public final class ListenerMachine implements Machine {
             lines.onServerAnswered(pong.onPanel(), nowNs);
             lines.reports.onPong(pong.askedNs());
             navigator.onAdvice(pong.advice(), nowNs);
+            lines.signaller.onPong(line, pong);
         } else if (line == lines.standby()) {
             lines.backups.onSpareNamed(pong.advice().spare());
         }

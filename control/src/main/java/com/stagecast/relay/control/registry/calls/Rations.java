@@ -58,7 +58,9 @@ final class Rations {
 
     private long growth(Write<?> write) {
         return switch (write) {
-            case Write.CreateRoom create -> Weight.ofRoom(create.room(), create.cells());
+            case Write.CreateRoom create ->
+                Weight.ofRoom(create.room(), create.cells()) + Weight.ofReactions(create.reactions());
+            case Write.LowerHands lower -> Weight.ofRemoval(lower.participant());
             case Write.AssignCells(String name, List<String> cells) -> {
                 Room room = catalog.room(name);
                 yield Math.max(
@@ -77,6 +79,7 @@ final class Rations {
     private boolean isBoundToFail(Write<?> write) {
         return switch (write) {
             case Write.CreateRoom create -> catalog.room(create.room()) != null;
+            case Write.LowerHands lower -> catalog.room(lower.room()) == null;
             case Write.AssignCells assign -> catalog.room(assign.room()) == null;
             case Write.RemoveParticipant remove -> catalog.room(remove.room()) == null;
             default -> false;

@@ -89,6 +89,8 @@ public final class Reads {
             case Read.ListListeners r -> awaitTurn(r.room(), begin, refuse);
             case Read.ListPresence r -> awaitTurn(r.room(), begin, refuse);
             case Read.GetAssignment r -> awaitTurn(r.room(), begin, refuse);
+            case Read.ListHands r -> awaitTurn(r.room(), begin, refuse);
+            case Read.ListHandEvents r -> awaitTurn(r.room(), begin, refuse);
             case Read.GetCounts r -> awaitTurn(r.room(), begin, refuse);
             default -> begin.run();
         }
@@ -158,8 +160,18 @@ public final class Reads {
                                 r.cursor(),
                                 doneAndPaid::accept)
                         .start();
+            case Read.GetReactions r -> done.accept(state.signals().reactionsOf(room(r.room())));
+            case Read.ListHands r ->
+                hands(r.room(), survey.until(latestNs, share)).list(r.after(), r.limit(), doneAndPaid::accept);
+            case Read.ListHandEvents r ->
+                hands(r.room(), survey.until(latestNs, share))
+                        .events(state.events().lastGap(), r.cursor(), doneAndPaid::accept);
             case Read.GetCluster _ -> describeCluster(cells, leader, done);
         }
+    }
+
+    private HandReads hands(String room, Cells cells) {
+        return new HandReads(cells, state.catalog().signals(), room(room).id());
     }
 
     /** A cell that a room has been taken from may still have its listeners, and a restore may have lost word of that. */

@@ -11,6 +11,7 @@ import com.stagecast.relay.core.catalog.Level;
 import com.stagecast.relay.core.catalog.Quotas;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
+import com.stagecast.relay.core.reactions.ReactionMessage;
 import com.stagecast.relay.core.recording.RecorderMessage;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -213,6 +214,9 @@ public sealed interface Command {
     /** Replaces a capped room's quotas, if they still have the version that these state. */
     record SetQuotas(String room, Quotas quotas) implements Command {}
 
+    /** Raises what voice servers have counted of one room's reactions. */
+    record SaveReactions(long atMs, List<ReactionMessage.Row> rows) implements Command {}
+
     /** Puts a record on the deny-list, unless it has a later one. */
     record Deny(Denial denial) implements Command {}
 
@@ -295,6 +299,8 @@ public sealed interface Command {
                 totals.write(out.u8(182).varint(room).varint(atMs));
                 out.varint(lastEvent);
             }
+            case SaveReactions(long atMs, List<ReactionMessage.Row> rows) ->
+                out.u8(63).varint(atMs).list(rows, (to, row) -> row.writeFields(to));
             case SaltRecordings(long salt) -> out.u8(200).varint(salt);
             case ReopenRecording(Recording recording) -> recording.write(out.u8(201));
             case AddRecorder(long recording, String recorder) ->
@@ -390,6 +396,7 @@ public sealed interface Command {
             case 155, 182 ->
                 new EndEmpty(in.varint(), in.varint(), RoomTotals.read(in), tag == 182 ? in.varint() : Long.MAX_VALUE);
             case 150 -> new AddRecorder(in.varint(), in.text());
+            case 63 -> new SaveReactions(in.varint(), in.list(ReactionMessage.Row::readFields));
             case 201 -> new ReopenRecording(Recording.read(in));
             case 200 -> new SaltRecordings(in.varint());
             case 151 -> new HandIn(in.text(), Recording.read(in));

@@ -93,6 +93,7 @@ final class CommandRules {
                 }
             }
             case Command.AddRecorder(long id, String recorder) -> state.recordings.addRecorder(id, recorder);
+            case Command.SaveReactions save -> state.signals.save(save);
             case Command.SaltRecordings(long salt) -> state.recordings.offerSalt(salt);
             case Command.ReopenRecording(Recording recording) -> state.recordings.reopen(recording);
             case Command.HandIn(String recorder, Recording recording) -> state.recordings.handIn(recorder, recording);
@@ -191,6 +192,7 @@ final class CommandRules {
                             atMs,
                             form instanceof Command.Sealed sealed ? sealed.seal() : 0));
                 case Write.SendMessage w -> state.messages.send(w, atMs);
+                case Write.LowerHands w -> roomIs(state.signals.lower(w, atMs));
                 case Write.PutNode w -> change(() -> state.cluster.putNode(w.node()));
                 case Write.RemoveNode w ->
                     change(() -> state.cluster.removeNode(
@@ -267,8 +269,8 @@ final class CommandRules {
     }
 
     private Room end(Write.EndRoom write, long atMs, @Nullable RoomTotals totals) {
-        return state.messages.onEnded(state.checkpoints.onEnded(
-                state.speakers.onEnded(state.revisions.onEnded(state.rooms.end(write, atMs, totals)))));
+        return state.messages.onEnded(state.checkpoints.onEnded(state.speakers.onEnded(
+                state.revisions.onEnded(state.signals.onEnded(state.rooms.end(write, atMs, totals))))));
     }
 
     /** Older logs have none. A room that was made after the leader looked has not been seen. */

@@ -3,11 +3,15 @@ package com.stagecast.relay.control.registry.state;
 import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
+import com.stagecast.relay.control.ops.RoomReactions;
 import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.log.Table;
+import com.stagecast.relay.protocol.listen.ReactionTotals;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,6 +32,9 @@ public final class EventLog {
     /** Where a restore or a recovery leapt to. Events before each may be missing. */
     private final NavigableSet<Long> gaps = new TreeSet<>();
 
+    /** By room, the id of its one event about reactions. */
+    private final Long2LongMap lastReactions = new Long2LongOpenHashMap();
+
     private long forgottenId;
 
     /** Where this cluster's ids begin, or 0 if an earlier release founded it. */
@@ -35,7 +42,7 @@ public final class EventLog {
 
     /** The events of one room, or of all with the empty name. */
     public Read.EventPage after(String room, long id, int limit) {
-        return find(new Read.ListEvents(room, id, limit));
+        return find(new Read.ListEvents(room, id, limit, Read.ListEvents.ALL));
     }
 
     public Read.EventPage find(Read.ListEvents asked) {
@@ -137,11 +144,29 @@ public final class EventLog {
                 lastId(version - 1) + 1, Event.Type.ROOM_ENDED, atMs, room.name(), room.id(), "", 0, null, totals));
     }
 
+    /** Totals are running ones, so each event takes the place of its room's last. A crowd that reacts then pushes out no other events. */
+    void addReactions(long version, long atMs, Room room, RoomReactions reactions) {
+        add(new Event(
+                lastId(version) + 1,
+                Event.Type.REACTIONS_COUNTED,
+                atMs,
+                room.name(),
+                room.id(),
+                "",
+                room.floor().grant(),
+                null,
+                null,
+                reactions));
+    }
+
     void add(Event event) {
+        if (event.reactions() != null) {
+            byId.remove(lastReactions.put(event.roomId(), event.id()));
+        }
         byId.put(event.id(), event);
         if (byId.size() > KEPT) {
             forgottenId = byId.firstKey();
-            byId.remove(forgottenId);
+            lastReactions.remove(byId.remove(forgottenId).roomId(), forgottenId);
         }
     }
 
@@ -159,6 +184,7 @@ public final class EventLog {
     Table<?> table() {
         return new Table<Event>(() -> List.copyOf(byId.values()), EventLog::write, EventLog::read, stored -> {
             byId.clear();
+            lastReactions.clear();
             stored.forEach(this::add);
         });
     }
@@ -181,6 +207,9 @@ public final class EventLog {
         if (event.totals() != null) {
             event.totals().write(out);
         }
+        if (event.reactions() != null) {
+            new ReactionTotals(event.reactions().totals()).write(out);
+        }
         if (event.recording() != null) {
             RecordingInfo.write(out, event.recording());
         }
@@ -198,6 +227,9 @@ public final class EventLog {
                 in.text(),
                 in.varint(),
                 type == Event.Type.RECORDING_FINISHED ? RecordingInfo.read(in) : null,
-                type == Event.Type.ROOM_ENDED && in.remaining() > 0 ? RoomTotals.read(in) : null);
+                type == Event.Type.ROOM_ENDED && in.remaining() > 0 ? RoomTotals.read(in) : null,
+                type == Event.Type.REACTIONS_COUNTED
+                        ? new RoomReactions(ReactionTotals.read(in).byName())
+                        : null);
     }
 }

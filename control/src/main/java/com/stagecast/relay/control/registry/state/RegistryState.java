@@ -48,6 +48,7 @@ public final class RegistryState implements ReplicatedState {
     final RecordingRules recordings;
     final RoomRules rooms;
     final RoomRevisions revisions;
+    final SignalRules signals;
     final SlotRules slots;
     final ClusterRules cluster;
     final RestoreRules restores;
@@ -91,6 +92,7 @@ public final class RegistryState implements ReplicatedState {
         recordings = new RecordingRules(catalog, feed, events);
         rooms = new RoomRules(catalog, feed, fences, placement, events, restoreBarrier, recordings);
         revisions = new RoomRevisions(catalog, feed);
+        signals = new SignalRules(catalog, feed, events);
         slots = new SlotRules(catalog, feed, fences);
         cluster = new ClusterRules(catalog, feed, slots, rooms, formerVoters);
         restores = new RestoreRules(this);
@@ -148,6 +150,10 @@ public final class RegistryState implements ReplicatedState {
 
     public RecordingRules recordings() {
         return recordings;
+    }
+
+    public SignalRules signals() {
+        return signals;
     }
 
     public Webhooks webhooks() {

@@ -14,6 +14,7 @@ import com.stagecast.relay.core.catalog.MixKind;
 import com.stagecast.relay.core.catalog.Moves;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Quotas;
+import com.stagecast.relay.core.catalog.ReactionNames;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.RoomOptions;
@@ -85,10 +86,15 @@ public final class RoomRules {
                         .pickAsOldLogsDid(Lane.B, write.region(), catalog.slot(a))
                         .id();
         boolean fast = write.handoff() == RoomInfo.Handoff.FAST;
-        Room room = new Room(nextVersion(), write.room(), write.cells(), a, b, fast, Floor.FREE)
+        // A room's own reactions go ahead of it, so that no node has the room without them.
+        long id = nextVersion() + (write.reactions().isEmpty() ? 0 : 1);
+        Room room = new Room(id, write.room(), write.cells(), a, b, fast, Floor.FREE)
                 .with(write.tier())
                 .with(new RoomOptions(0, write.emptyTimeoutS(), write.maxListeners(), Quotas.NONE));
         List<String> recorders = write.record() ? recordings.recordersFor(room) : List.of();
+        if (!write.reactions().isEmpty()) {
+            feed.publish(new ReactionNames(id, write.reactions()));
+        }
         placement.count(room, 1);
         feed.publish(room);
         announce(Event.Type.ROOM_CREATED, room, "", atMs);

@@ -52,6 +52,7 @@ final class SnapshotFormat {
     static final int RECORDING_REVISIONS = 181;
     static final int DRAIN_REVISION = 182;
     static final int MESSAGES = 210;
+    static final int REACTIONS = 60;
 
     private SnapshotFormat() {}
 
@@ -97,6 +98,7 @@ final class SnapshotFormat {
                 .with(STAGE_REVISIONS, state.revisions.stage.table())
                 .with(RECORDING_REVISIONS, state.revisions.recording.table())
                 .with(DRAIN_REVISION, state.cluster.drainRevisionTable())
+                .since(Levels.MESSAGES, level, REACTIONS, state.signals.tallies.table())
                 .with(RESTORE_VERSION, state.restoreBarrier.versionTable())
                 .with(AWAITED_BROKERS, state.restoreBarrier.awaitedTable())
                 .since(Levels.MESSAGES, level, MESSAGES, state.messages.table());

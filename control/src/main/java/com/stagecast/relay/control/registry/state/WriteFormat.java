@@ -10,6 +10,7 @@ import com.stagecast.relay.core.catalog.Tier;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.List;
 
 /** How a {@link Write} is kept in the log. */
 final class WriteFormat {
@@ -17,6 +18,10 @@ final class WriteFormat {
 
     static void write(Writer out, Write<?> write) {
         switch (write) {
+            case Write.CreateRoom w
+            when !w.reactions().isEmpty() ->
+                write(out.u8(60).list(w.reactions(), Writer::text), w.withReactions(List.of()));
+            case Write.LowerHands w -> out.u8(61).text(w.room()).text(w.participant());
             case Write.CreateRoom w ->
                 (w.hasOptions()
                                 ? out.u8(150)
@@ -98,6 +103,8 @@ final class WriteFormat {
             case 1 -> readCreation(in, Tier.STANDARD);
             case 120 -> readCreation(in, Tier.MAIN);
             case 150 -> readCreationWithOptions(in);
+            case 60 -> readCreationWithReactions(in.list(Reader::text), in);
+            case 61 -> new Write.LowerHands(in.text(), in.text());
             case 180 -> readExpecting(in.varint(), in.u8(), in);
             case 4, 5, 11, 12, 16, 140, 151, 152, 160 -> readExpecting(Write.ANY_REVISION, tag, in);
             case 2 -> new Write.EndRoom(in.text());
@@ -143,6 +150,13 @@ final class WriteFormat {
                 in.list(from -> new StageVoice(from.text(), (byte) from.u8(), from.bool())),
                 in.u64(),
                 revision);
+    }
+
+    private static Write.CreateRoom readCreationWithReactions(List<String> reactions, Reader in) {
+        if (read(in) instanceof Write.CreateRoom create) {
+            return create.withReactions(reactions);
+        }
+        throw new MalformedException("only a new room has reactions");
     }
 
     private static Write.CreateRoom readCreationWithOptions(Reader in) {

@@ -18,6 +18,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.JoinRequest;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.QualityReport;
+import com.stagecast.relay.protocol.listen.Signals;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.listen.Track;
@@ -59,6 +60,14 @@ public final class LocalListeners {
 
         /** Has a new receipt signed, if this is a seat and its listener sits. */
         default void renew(Consumer<byte[]> done) {}
+
+        /**
+         * Takes a listener's reactions and its hand, and gives the answer, or null while it has no seat. A hand that is up must be stated
+         * every 3 s, and that of a listener who joins again ahead of {@link #takeUp}.
+         */
+        default Signals.@Nullable Answer signal(Signals signals) {
+            return null;
+        }
     }
 
     /** A seat, or a standby for one, whose client keeps both sessions itself as a native listener does. */
@@ -157,6 +166,11 @@ public final class LocalListeners {
     /** Takes a listener's answer to {@link SeatEvents#onSurvey}. */
     public void onReport(long room, String participant, QualityReport report) {
         seats.survey.onReport(room, participant, report);
+    }
+
+    /** The names under which a room's listeners can react. */
+    public List<String> reactions(long room) {
+        return seats.signals.reactions.names(room);
     }
 
     /** See {@link Rules#drainByMs}. */
@@ -333,6 +347,11 @@ public final class LocalListeners {
             if (seat != null) {
                 seats.renewals.renewReceipt(seat, done);
             }
+        }
+
+        @Override
+        public Signals.@Nullable Answer signal(Signals signals) {
+            return seat == null ? null : seats.signals.take(seat, signals);
         }
 
         @Override

@@ -16,6 +16,7 @@ import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.listen.Signals;
 import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
@@ -163,10 +164,21 @@ final class RemoteSeat extends Seat implements SeatAtHub {
             advice =
                     new Reply.Advice(null, introduce(server.seats().standbys().spare(audience.room, ping.other(), "")));
         }
-        send(new Reply.Pong(ping.askedNs(), nowNs / 1000, onPanel, advice));
+        Signals signals = ping.signals();
+        send(new Reply.Pong(
+                ping.askedNs(),
+                nowNs / 1000,
+                onPanel,
+                advice,
+                signals == null ? null : server.seats().signals.take(this, signals)));
         if (keyTurn != server.seats().credentials.keyTurn()) {
             onRenew();
         }
+    }
+
+    @Override
+    public void onFirstSignals(Signals signals) {
+        server.seats().signals.take(this, signals);
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.stagecast.relay.media.voice.room;
 import com.stagecast.relay.media.message.MessageBoard;
 import com.stagecast.relay.media.message.RoomLog;
 import com.stagecast.relay.media.message.SenderLog;
+import com.stagecast.relay.protocol.listen.ReactionTotals;
 import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.message.Manifest;
 import com.stagecast.relay.protocol.message.MessageSender;
@@ -11,6 +12,7 @@ import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.message.RoomValue;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +28,9 @@ public final class AudienceMessages {
     /** A lane's count is passed over after it has missed two renewals. */
     private static final long COUNT_LASTS_NS = 2500 * Timing.MS;
 
+    /** Each lane repeats its totals every second. This is a little less, so that the same lane is not passed over for being early. */
+    private static final long REACTIONS_EVERY_NS = 900 * Timing.MS;
+
     final RoomLog log = new RoomLog();
 
     private final Consumer<MessageBoard> onBoard;
@@ -36,6 +41,8 @@ public final class AudienceMessages {
     private final int[] counts = new int[Lane.values().length];
     private final long[] countsLastUntilNs = new long[Lane.values().length];
     private MessageBoard board = MessageBoard.EMPTY;
+    private ReactionTotals reactions = ReactionTotals.NONE;
+    private long reactionsAtNs;
     private long end;
     private long edition;
     private long tendAtNs;
@@ -99,6 +106,14 @@ public final class AudienceMessages {
                     takeCount(nowNs);
                 }
             }
+        }
+    }
+
+    void onReactions(ReactionTotals ofLane, long nowNs) {
+        reactions = reactions.max(ofLane);
+        if (nowNs >= reactionsAtNs) {
+            reactionsAtNs = nowNs + REACTIONS_EVERY_NS;
+            set(new RoomValue(Interests.REACTIONS, reactions.write(new Writer()).toBytes()));
         }
     }
 

@@ -15,6 +15,7 @@ import com.stagecast.relay.media.voice.delivery.Timetable;
 import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.ReactionTotals;
 import com.stagecast.relay.protocol.listen.SpeakerState;
 import com.stagecast.relay.protocol.listen.Takes;
 import com.stagecast.relay.protocol.listen.Track;
@@ -188,6 +189,14 @@ public final class Audiences implements FrameSink, MessageSink {
     public int listeners(long room) {
         Audience audience = byRoom.get(room);
         return audience == null ? 0 : audience.users;
+    }
+
+    /** Takes what one lane says. Listeners are told the highest that either has said. */
+    public void onReactions(long room, ReactionTotals totals) {
+        Audience audience = byRoom.get(room);
+        if (audience != null) {
+            audience.messages.onReactions(totals, env.nowNs());
+        }
     }
 
     @Override

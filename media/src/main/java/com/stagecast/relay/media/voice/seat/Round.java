@@ -128,6 +128,7 @@ public final class Round {
                 seats.listWhilePlaying(seat, nowNs);
             } else if (seat.state() == Seat.State.SEATED) {
                 seats.survey.visit(seat, nowNs);
+                seat.roundsUnproven = (byte) Math.max(0, seat.roundsUnproven - 1);
             }
         }
     }

@@ -47,6 +47,12 @@ public abstract class Seat implements Claim.Holder {
     /** Whether its edge has found that audio reaches it late or not at all. */
     boolean strained;
 
+    /** For how many more rounds its ticket may have another seat too. */
+    byte roundsUnproven;
+
+    @Nullable
+    SignalAccount account;
+
     private final long token;
     private byte state = (byte) State.CLOSED.ordinal(); // fits in padding, where a pointer takes 8 bytes
 

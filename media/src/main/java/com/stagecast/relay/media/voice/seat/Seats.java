@@ -4,6 +4,8 @@ import com.stagecast.relay.core.catalog.Floor;
 import com.stagecast.relay.core.catalog.RemovedParticipant;
 import com.stagecast.relay.core.directory.Seat.At;
 import com.stagecast.relay.core.directory.Seat.Cap;
+import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.reactions.ServerReactions;
 import com.stagecast.relay.media.roster.Roster;
 import com.stagecast.relay.media.roster.Standbys;
 import com.stagecast.relay.media.voice.credential.Credentials;
@@ -30,13 +32,21 @@ public final class Seats implements Seat.Owner {
     public final Credentials credentials;
     public final Renewals renewals;
     public final Survey survey;
+    public final SeatSignals signals;
 
     private final Env env;
     private final Roster roster;
     private final Rules rules;
     private final Set<Seat> notTakenUp = new LinkedHashSet<>(); // acknowledged joins
 
-    public Seats(Env env, Audiences audiences, Roster roster, Rules rules, Credentials credentials) {
+    public Seats(
+            Env env,
+            Mesh mesh,
+            ServerReactions reactions,
+            Audiences audiences,
+            Roster roster,
+            Rules rules,
+            Credentials credentials) {
         this.env = env;
         this.audiences = audiences;
         this.roster = roster;
@@ -45,6 +55,7 @@ public final class Seats implements Seat.Owner {
         table = new SeatTable(env.counters());
         renewals = new Renewals(env, credentials);
         survey = new Survey(env, table, audiences);
+        signals = new SeatSignals(env, mesh, roster, table, reactions);
         roster.setOnUnheld(this::onUnheld);
         credentials.replacements.watch(this::onReplacedElsewhere);
     }
@@ -141,6 +152,7 @@ public final class Seats implements Seat.Owner {
         unclaim(seat);
         seat.claimByTicket(roster.resume(seat.audience.room, seat.participant, seat.generation, seat));
         table.setState(seat, Seat.State.SEATED);
+        seat.roundsUnproven = SeatSignals.ROUNDS_UNPROVEN;
         env.counters().get("takeovers_total").add(SeatTable.weight(seat));
     }
 

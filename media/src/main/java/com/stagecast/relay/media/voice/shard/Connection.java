@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.listen.Signals;
 import com.stagecast.relay.protocol.secure.Session;
 import com.stagecast.relay.protocol.wire.Budgets;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -302,6 +303,10 @@ public final class Connection implements Liveness.Listener {
     private void onPing(Request.Ping ping, long nowNs) {
         if (greeting != null && !mayPrecedeWelcome(ping, greeting, nowNs)) {
             greeting = null;
+            Signals signals = ping.signals();
+            if (signals != null) {
+                tell(atHub -> atHub.onFirstSignals(signals));
+            }
             tell(SeatAtHub::onWelcomed);
             if (standing() == Standing.CLOSED) {
                 return;
@@ -323,6 +328,7 @@ public final class Connection implements Liveness.Listener {
             return;
         } else if (isOnlyNews
                 && ping.experience() == null
+                && ping.signals() == null
                 && !ping.other().isEmpty()
                 && ping.avoid().isEmpty()) {
             send(new Reply.Pong(

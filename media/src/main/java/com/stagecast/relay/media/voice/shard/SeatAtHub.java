@@ -4,6 +4,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.listen.Signals;
 
 /** What a connection tells its seat. Each call is mailed to the hub's thread, where the seat may have closed meanwhile. */
 public interface SeatAtHub {
@@ -12,6 +13,9 @@ public interface SeatAtHub {
 
     /** A ping that needs the hub's advice, or asks for the seat. The seat answers it. */
     void onPing(Request.Ping ping, long nowNs, boolean onPanel);
+
+    /** Those of the ping that takes a join up. They come ahead of {@link #onWelcomed}, so that a hand that it states again is never off the list. */
+    void onFirstSignals(Signals signals);
 
     /** A standby has begun to play, or has sent frames again. */
     void onCover();
