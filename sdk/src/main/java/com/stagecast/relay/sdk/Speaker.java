@@ -43,6 +43,11 @@ public final class Speaker implements AutoCloseable {
         return connect(url, token, SpeakerOptions.MONITOR, events);
     }
 
+    /** Connects only to {@linkplain #sendMessage send messages}, such as captions for an encoder's sound. It never takes the air. */
+    public static Speaker messenger(String url, String token, SpeakerEvents events) throws IOException {
+        return connect(url, token, SpeakerOptions.MESSENGER, events);
+    }
+
     private static Speaker connect(String url, String token, SpeakerOptions options, SpeakerEvents events)
             throws IOException {
         Relay relay = Relay.named(url, UncachedNames.OF_PLATFORM);

@@ -101,6 +101,7 @@ public final class Broker implements Machine {
                 stages,
                 mixes,
                 recordings,
+                new SpeakerMessages(env, mesh.catalog(), airtime, messages),
                 new Gate());
         census = new CensusTaker(mesh, airtime, microphones);
         detours = new Detours(mesh, self, microphones, bridges, mixes);

@@ -109,6 +109,9 @@ final class BrokerMessages {
             if (floorGrant != 0) {
                 log.vouch(floorGrant, probe.expiresNs(), probe.leewayNs());
             }
+            if (message.retain() && !sender.isBackend()) {
+                kept.log.keepLatest(sender.grant(), message.topic());
+            }
             if (mayForward(id)) {
                 bridges.messages().publish(id, message);
                 bridges.messages().publishManifest(id, log);
@@ -125,6 +128,21 @@ final class BrokerMessages {
         return log != null && log.get(number) != null;
     }
 
+    /** Whether its sender would stay within the limits on retained values. */
+    boolean mayRetain(long room, RoomMessage message) {
+        Kept kept = byRoom.get(room);
+        SenderLog log = kept == null ? null : kept.log.find(message.sender());
+        if (log == null || !message.retain() || message.clears()) {
+            return true;
+        }
+        List<RoomMessage> others = log.messages().stream()
+                .filter(each -> log.retains(each) && !each.topic().equals(message.topic()))
+                .toList();
+        return others.size() < RoomMessage.MAX_RETAINED
+                && others.stream().mapToInt(RoomMessage::bytes).sum() + message.bytes()
+                        <= RoomMessage.MAX_RETAINED_BYTES;
+    }
+
     /**
      * Takes the sender's own word on its last number and on all that it retains. That ends a value whose clearing this broker has missed. Call it before a refill, so
      * that no listener takes a part of the values for all.
@@ -132,7 +150,7 @@ final class BrokerMessages {
     void settle(long room, MessageSender sender, long last, List<Long> retained) {
         SenderLog log = catalog.room(room) == null ? null : open(keep(room), sender);
         if (log != null) {
-            List<Long> rising = retained.stream().sorted().toList();
+            List<Long> rising = retained.stream().distinct().sorted().toList();
             log.onManifest(new Manifest(sender, last + 1, last, last, rising, 0, Manifest.UNVOUCHED), 0, env.nowNs());
             visitBy(room, keep(room), env.nowNs() + VOUCH_EVERY_NS);
         }

@@ -45,6 +45,7 @@ final class Speakers implements Guests {
     private final Stages stages;
     private final MixDemand mixes;
     private final BrokerRecordings recordings;
+    private final SpeakerMessages messages;
     private final LongTokens longTokens;
     private final Statuses statuses;
     private final Authentication authentication;
@@ -66,7 +67,9 @@ final class Speakers implements Guests {
             Stages stages,
             MixDemand mixes,
             BrokerRecordings recordings,
+            SpeakerMessages messages,
             Uplinks.Gate gate) {
+        this.messages = messages;
         this.recordings = recordings;
         this.mixes = mixes;
         this.stages = stages;
@@ -158,6 +161,7 @@ final class Speakers implements Guests {
                 }
             }
             case VOICE -> uplinks.onMixFor(in.varint(), connection, in, now);
+            case SEND -> messages.onSend(connection, SpeakMessage.Send.read(in), now);
             case STUCK -> onComplaint(new Complaint(connection.microphone.room, Mark.read(in), true));
             case TOKEN -> {} // a piece that was asked for twice
             case GOODBYE -> {
@@ -216,6 +220,7 @@ final class Speakers implements Guests {
                     .toList()
                     .forEach(this::disconnect);
             microphones.forgetUnused();
+            messages.forgetRested(now);
             env.counters().get("speakers").set(bySession.size());
         }
         return Math.min(queue.size() > 0 ? stepAtNs : sweepAtNs, statuses.onTick(now));

@@ -6,6 +6,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A room's messages at one node, by sender. */
@@ -47,6 +49,17 @@ public final class RoomLog {
                     .ifPresent(senders()::remove);
         }
         return bySender.computeIfAbsent(sender.unnamed(), _ -> new SenderLog(sender, nowNs));
+    }
+
+    /** For a broker. An app that restarts under its grant is another sender, and its value for a topic replaces the earlier run's. */
+    public void keepLatest(long grant, String topic) {
+        senders().stream()
+                .filter(log -> log.sender().grant() == grant)
+                .flatMap(log -> Stream.ofNullable(log.newestOn(topic)))
+                .sorted(Comparator.comparingLong(RoomMessage::sentNs).reversed())
+                .skip(1)
+                .forEach(replaced ->
+                        Objects.requireNonNull(find(replaced.sender())).endRetention(replaced));
     }
 
     public void expire(long nowNs) {

@@ -91,6 +91,18 @@ public final class SenderLog {
         return newest != null && newest.number() == message.number() && !message.clears();
     }
 
+    /** The retained message, or the clearing while that is live. */
+    @Nullable
+    RoomMessage newestOn(String topic) {
+        return retained.get(topic);
+    }
+
+    /** Its manifests say so from now on. */
+    void endRetention(RoomMessage message) {
+        retained.remove(message.topic(), message);
+        settled = Math.max(settled, message.number());
+    }
+
     /** Says whether the message is new, and is either live or the latest of a retained topic. */
     public boolean add(RoomMessage message, long nowNs) {
         long number = message.number();

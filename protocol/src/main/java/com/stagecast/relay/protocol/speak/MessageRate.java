@@ -25,12 +25,15 @@ public final class MessageRate {
 
     /** Spends for a message whose topic and data have so many bytes, if there is room, and says whether there was. */
     public boolean trySpend(int bytes, long nowNs) {
-        long untilNs = Math.max(spentUntilNs, nowNs) + costNs(bytes);
-        if (untilNs > nowNs + burstNs) {
-            return false;
+        boolean hasRoom = hasRoomFor(bytes, nowNs);
+        if (hasRoom) {
+            spentUntilNs = Math.max(spentUntilNs, nowNs) + costNs(bytes);
         }
-        spentUntilNs = untilNs;
-        return true;
+        return hasRoom;
+    }
+
+    public boolean hasRoomFor(int bytes, long nowNs) {
+        return Math.max(spentUntilNs, nowNs) + costNs(bytes) <= nowNs + burstNs;
     }
 
     /** Whether a new one would allow no more. */

@@ -9,7 +9,7 @@ public enum SendResult implements Tagged {
     NO_FLOOR(1),
     /** The room's speakers are over their rate of messages or of bytes. */
     TOO_FAST(2),
-    /** Its data is over 1,024 bytes. */
+    /** Its data is over 1,024 bytes, or its speaker would retain over 16 topics or 4,096 bytes. */
     TOO_LARGE(3),
     /** Its topic is empty, over 64 bytes long, or one of the relay's own. */
     BAD_TOPIC(4),

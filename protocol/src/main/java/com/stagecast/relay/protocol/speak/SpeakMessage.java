@@ -1,12 +1,15 @@
 package com.stagecast.relay.protocol.speak;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The first byte of each message between a speaker and a broker, and the messages that have fields. */
@@ -204,7 +207,7 @@ public enum SpeakMessage implements Tagged {
      * @param number from 1 under each grant
      * @param sentNs no earlier than its capture time. Repeats keep it
      */
-    public record Send(long grant, long number, long sentNs, OutgoingMessage message) {
+    public record Send(long grant, long number, long sentNs, OutgoingMessage message, Retention retention) {
         private static final int RETAIN = 1;
         private static final int TIMED = 2;
 
@@ -218,7 +221,7 @@ public enum SpeakMessage implements Tagged {
             if (captureNs != null) {
                 out.varint((sentNs - captureNs) / 1000);
             }
-            return out.text(message.topic()).bytes(message.data());
+            return retention.write(out.text(message.topic()).bytes(message.data()));
         }
 
         public static Send read(Reader in) {
@@ -227,15 +230,44 @@ public enum SpeakMessage implements Tagged {
             long sentUs = in.varint();
             int flags = in.u8();
             long agoUs = (flags & TIMED) == 0 ? 0 : in.varint();
-            if (number == 0 || number > Frame.MAX_SEQUENCE || Math.max(sentUs, agoUs) > Long.MAX_VALUE / 1000) {
-                throw new MalformedException("a message's number or time is out of range");
+            if (grant == 0
+                    || number == 0
+                    || number > Frame.MAX_SEQUENCE
+                    || Math.max(sentUs, agoUs) > Long.MAX_VALUE / 1000) {
+                throw new MalformedException("a message's grant, number or time is out of range");
             }
             Long captureNs = (flags & TIMED) == 0 ? null : Long.valueOf((sentUs - agoUs) * 1000);
             return new Send(
                     grant,
                     number,
                     sentUs * 1000,
-                    new OutgoingMessage(in.text(), in.bytes(), captureNs, (flags & RETAIN) != 0));
+                    new OutgoingMessage(in.text(), in.bytes(), captureNs, (flags & RETAIN) != 0),
+                    Retention.read(in));
+        }
+    }
+
+    /**
+     * What a speaker retains, for a broker that is new or has missed a message.
+     *
+     * @param settled the last of its messages whose life has ended, or 0 if it does not say
+     * @param numbers those up to that one which it still retains
+     */
+    public record Retention(long settled, List<Long> numbers) {
+        public static final Retention UNSAID = new Retention(0, Collections.emptyList());
+
+        Writer write(Writer out) {
+            return out.varint(settled).list(numbers, (to, number) -> to.varint(settled - number));
+        }
+
+        static Retention read(Reader in) {
+            long settled = in.varint();
+            List<Long> numbers = in.list(each -> settled - each.varint());
+            if (settled > Frame.MAX_SEQUENCE
+                    || numbers.size() > RoomMessage.MAX_RETAINED
+                    || numbers.stream().anyMatch(number -> number < 1)) {
+                throw new MalformedException("a speaker's retained numbers are out of range");
+            }
+            return new Retention(settled, numbers);
         }
     }
 

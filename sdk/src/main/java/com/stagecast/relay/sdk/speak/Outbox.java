@@ -16,7 +16,7 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers a speaker's messages, and sends each to both brokers until each confirms it or its life ends. Whatever can be refused here is
+ * Numbers a speaker's messages, and sends each to both brokers until each confirms it or its life ends. It keeps those that are retained for any later broker. Whatever can be refused here is
  * refused before it has a number, since listeners take a number that never comes for a lost message.
  */
 final class Outbox {
@@ -36,6 +36,7 @@ final class Outbox {
     private final Writer out = new Writer();
     private long numberedUnder;
     private long lastNumber;
+    private long lastExpired;
     private long firstStatusNs = Long.MAX_VALUE;
     private Support support = Support.UNKNOWN;
 
@@ -46,7 +47,10 @@ final class Outbox {
     }
 
     private static final class Entry {
-        final SpeakMessage.Send send;
+        final long grant;
+        final long number;
+        final long sentNs;
+        final OutgoingMessage message;
         final @Nullable SendResult[] answers = new SendResult[2];
 
         /** Null once the application has been told. */
@@ -59,18 +63,28 @@ final class Outbox {
         /** Whether a broker may have admitted it and forgotten that. */
         boolean isInDoubt;
 
-        Entry(SpeakMessage.Send send, Consumer<SendResult> onResult) {
-            this.send = send;
+        Entry(long grant, long number, long sentNs, OutgoingMessage message, Consumer<SendResult> onResult) {
+            this.grant = grant;
+            this.number = number;
+            this.sentNs = sentNs;
+            this.message = message;
             this.onResult = onResult;
-            dueNs = send.sentNs();
+            dueNs = sentNs;
         }
 
         boolean isSettledAt(int lane) {
             return answers[lane] == SendResult.ACCEPTED || answers[lane] == SendResult.NO_FLOOR;
         }
 
+        boolean hasValue() {
+            return message.retain() && message.data().length > 0;
+        }
+
+        /** One broker's word may come before the other's confirmation, so it counts once the message has had to be repeated. */
         boolean isHeldBack() {
-            return onResult != null && (answers[0] == SendResult.TOO_FAST || answers[1] == SendResult.TOO_FAST);
+            return onResult != null
+                    && retryNs == LONGEST_RETRY_NS
+                    && (answers[0] == SendResult.TOO_FAST || answers[1] == SendResult.TOO_FAST);
         }
 
         void tell(SendResult result) {
@@ -98,9 +112,12 @@ final class Outbox {
             onResult.accept(refusal);
             return 0;
         }
-        lastNumber = grant == numberedUnder ? lastNumber + 1 : 1;
-        numberedUnder = grant;
-        enqueue(message, grant, lastNumber, onResult);
+        if (grant != numberedUnder) {
+            numberedUnder = grant;
+            lastNumber = 0;
+            lastExpired = 0;
+        }
+        enqueue(message, grant, ++lastNumber, onResult);
         return lastNumber;
     }
 
@@ -120,14 +137,13 @@ final class Outbox {
     private void enqueue(OutgoingMessage message, long grant, long number, Consumer<SendResult> onResult) {
         long nowNs = env.nowNs();
 
-        // One for sound that is yet to come waits here, since a player may hold a speaker's message no longer than a
-        // frame.
+        // One for sound that is yet to come waits here, since the floor may be lost before then.
         long sentNs = Math.max(nowNs, message.captureNs() == null ? nowNs : message.captureNs());
         Entry before = entries.isEmpty() ? null : entries.get(entries.size() - 1);
-        if (before != null && before.send.grant() == grant) {
-            sentNs = Math.max(sentNs, before.send.sentNs());
+        if (before != null && before.grant == grant) {
+            sentNs = Math.max(sentNs, before.sentNs);
         }
-        Entry entry = new Entry(new SpeakMessage.Send(grant, number, sentNs, message), onResult);
+        Entry entry = new Entry(grant, number, sentNs, message, onResult);
         entries.add(entry);
         sendIfDue(entry, nowNs);
     }
@@ -139,7 +155,10 @@ final class Outbox {
         } else if (support == Support.UNKNOWN && env.nowNs() - firstStatusNs >= SUPPORT_KNOWN_AFTER_NS) {
             support = Support.NO;
             lastNumber = 0; // none has left
-            endAll(SendResult.UNSUPPORTED);
+            lastExpired = 0;
+            List<Entry> all = new ArrayList<>(entries);
+            entries.clear();
+            all.forEach(entry -> entry.tell(SendResult.UNSUPPORTED));
         }
     }
 
@@ -153,9 +172,7 @@ final class Outbox {
 
     void onReceipt(int lane, SpeakMessage.Receipt receipt) {
         for (Entry entry : new ArrayList<>(entries)) {
-            if (entry.send.grant() == receipt.grant()
-                    && entry.send.number() == receipt.number()
-                    && !entry.isSettledAt(lane)) {
+            if (entry.grant == receipt.grant() && entry.number == receipt.number() && !entry.isSettledAt(lane)) {
                 entry.answers[lane] = receipt.result();
                 if (receipt.result() == SendResult.ACCEPTED) {
                     entry.tell(SendResult.ACCEPTED);
@@ -174,20 +191,22 @@ final class Outbox {
         long nowNs = env.nowNs();
         long nextNs = Long.MAX_VALUE;
         for (Entry entry : new ArrayList<>(entries)) {
-            if (nowNs >= entry.send.sentNs() + RoomMessage.LIFE_NS) {
-                entries.remove(entry);
+            if (nowNs >= entry.sentNs + RoomMessage.LIFE_NS) {
+                lastExpired = entry.grant == numberedUnder ? Math.max(lastExpired, entry.number) : lastExpired;
+                if (!isNeededAfterLife(entry, nowNs)) {
+                    entries.remove(entry);
+                    entry.dueNs = Long.MAX_VALUE;
+                }
                 entry.tell(SendResult.UNCONFIRMED);
-            } else {
-                sendIfDue(entry, nowNs);
-                nextNs = Math.min(nextNs, support == Support.YES ? entry.dueNs : Long.MAX_VALUE);
             }
+            nextNs = Math.min(nextNs, sendIfDue(entry, nowNs));
         }
         return nextNs;
     }
 
-    /** The speaker has stopped. */
+    /** The speaker has stopped. It may yet go on with a new token, and then still retains what it did. */
     void close() {
-        endAll(SendResult.UNCONFIRMED);
+        new ArrayList<>(entries).forEach(entry -> entry.tell(SendResult.UNCONFIRMED));
     }
 
     private @Nullable SendResult refusal(OutgoingMessage message, long grant) {
@@ -197,25 +216,81 @@ final class Outbox {
         } else if (support == Support.NO) {
             return SendResult.UNSUPPORTED;
         }
-        return grant == 0 ? SendResult.NO_FLOOR : null;
+        return grant == 0 ? SendResult.NO_FLOOR : mayRetain(message, grant) ? null : SendResult.TOO_LARGE;
     }
 
-    private void sendIfDue(Entry entry, long nowNs) {
-        if (support != Support.YES || nowNs < entry.dueNs) {
-            return;
+    private boolean mayRetain(OutgoingMessage message, long grant) {
+        if (!message.retain() || message.data().length == 0) {
+            return true;
         }
+        int topics = 1;
+        int bytes = message.bytes();
+        for (Entry entry : entries) {
+            if (entry.grant == grant
+                    && entry.hasValue()
+                    && !entry.message.topic().equals(message.topic())
+                    && !isReplaced(entry, Long.MAX_VALUE)) {
+                topics++;
+                bytes += entry.message.bytes();
+            }
+        }
+        return topics <= RoomMessage.MAX_RETAINED && bytes <= RoomMessage.MAX_RETAINED_BYTES;
+    }
+
+    private boolean isReplaced(Entry entry, long byNs) {
+        for (Entry later : entries) {
+            if (later.message.retain()
+                    && later.number > entry.number
+                    && later.grant == entry.grant
+                    && later.sentNs <= byNs
+                    && later.message.topic().equals(entry.message.topic())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A clearing is needed until there is a later message, whose {@link SpeakMessage.Retention} says as much. */
+    private boolean isNeededAfterLife(Entry entry, long nowNs) {
+        Entry newest = entries.isEmpty() ? entry : entries.get(entries.size() - 1);
+        return entry.hasValue()
+                ? entry.grant == newest.grant && !isReplaced(entry, nowNs)
+                : entry.message.retain() && entry.equals(newest);
+    }
+
+    /** One of an app's several sources may not have had all of its messages, and so says nothing. */
+    private SpeakMessage.Retention retention(long grant) {
+        if (grant != numberedUnder) {
+            return SpeakMessage.Retention.UNSAID;
+        }
+        List<Long> numbers = new ArrayList<>();
+        for (Entry entry : entries) {
+            if (entry.grant == grant
+                    && entry.number <= lastExpired
+                    && entry.hasValue()
+                    && !isReplaced(entry, env.nowNs())) {
+                numbers.add(entry.number);
+            }
+        }
+        return new SpeakMessage.Retention(lastExpired, numbers);
+    }
+
+    /** Returns when it is next due. */
+    private long sendIfDue(Entry entry, long nowNs) {
+        if (support != Support.YES || (entry.isSettledAt(0) && entry.isSettledAt(1))) {
+            return Long.MAX_VALUE;
+        } else if (nowNs < entry.dueNs) {
+            return entry.dueNs;
+        }
+        SpeakMessage.Send send =
+                new SpeakMessage.Send(entry.grant, entry.number, entry.sentNs, entry.message, retention(entry.grant));
         for (int lane = 0; lane < entry.answers.length; lane++) {
             if (!entry.isSettledAt(lane)) {
-                toLane.accept(entry.send.write(out), lane);
+                toLane.accept(send.write(out), lane);
             }
         }
         entry.dueNs = nowNs + entry.retryNs;
         entry.retryNs = Math.min(LONGEST_RETRY_NS, 2 * entry.retryNs);
-    }
-
-    private void endAll(SendResult result) {
-        List<Entry> all = new ArrayList<>(entries);
-        entries.clear();
-        all.forEach(entry -> entry.tell(result));
+        return entry.dueNs;
     }
 }

@@ -25,6 +25,7 @@ public record SpeakerOptions(long source, boolean yields, long firstCount, Origi
     public static final long NO_GRANT_NOR_MIX = -3;
 
     public static final SpeakerOptions MONITOR = new SpeakerOptions(0, true, 0, Origin.DIRECT, NO_GRANT);
+    public static final SpeakerOptions MESSENGER = new SpeakerOptions(0, true, 0, Origin.DIRECT, NO_GRANT_NOR_MIX);
     public static final SpeakerOptions DEFAULT = new SpeakerOptions(0, false);
 
     public SpeakerOptions(long source, boolean yields) {
