@@ -78,7 +78,13 @@ public final class MachineLoop extends Loop implements Env {
     private long wasEmptyNs; // the socket of the datagram at hand
 
     private MachineLoop(
-            String name, @Nullable Counters shared, Socket socket, Epoll extraSockets, Sending sending, int bufferBytes)
+            String name,
+            @Nullable Counters shared,
+            Socket socket,
+            Epoll extraSockets,
+            Sending sending,
+            int toBranch,
+            int bufferBytes)
             throws IOException {
         super(
                 name,
@@ -90,7 +96,9 @@ public final class MachineLoop extends Loop implements Env {
         this.sending = sending;
         this.extraSockets = extraSockets;
         defaultSource = socket.localAddress().isWildcard() ? DefaultSource.find() : null;
-        outlet = sending.open(socket, counters());
+        // The branches serve the listeners, so they get the interface's queues first.
+        boolean hasQueue = toBranch == 0 || toBranch < sending.queues(socket.localAddress());
+        outlet = (hasQueue ? sending : Sending.UDP).open(socket, counters());
         main = new Port(this, socket, Port.Kind.MAIN);
         extrasOutlet = Sending.UDP.open(socket, counters());
         socket.requestBuffers(bufferBytes);
@@ -113,13 +121,19 @@ public final class MachineLoop extends Loop implements Env {
     }
 
     public static MachineLoop bind(String name, Address local, Sending sending) throws IOException {
-        return bind(name, local, sending, BUFFER_BYTES);
+        return bind(name, local, sending, 0);
     }
 
-    static MachineLoop bind(String name, Address local, Sending sending, int bufferBytes) throws IOException {
+    /** For a loop that will {@link #branch} into so many. */
+    public static MachineLoop bind(String name, Address local, Sending sending, int toBranch) throws IOException {
+        return bind(name, local, sending, toBranch, BUFFER_BYTES);
+    }
+
+    static MachineLoop bind(String name, Address local, Sending sending, int toBranch, int bufferBytes)
+            throws IOException {
         Socket socket = Socket.udp(local);
         try {
-            return new MachineLoop(name, null, socket, new Epoll(), sending, bufferBytes);
+            return new MachineLoop(name, null, socket, new Epoll(), sending, toBranch, bufferBytes);
         } catch (IOException e) {
             socket.close();
             throw e;
@@ -181,7 +195,7 @@ public final class MachineLoop extends Loop implements Env {
             for (; !sockets.isEmpty(); sockets.remove()) {
                 String itsName = name + "-" + (branches.size() + 1);
                 branches.add(
-                        new MachineLoop(itsName, counters(), sockets.element(), new Epoll(), sending, BUFFER_BYTES));
+                        new MachineLoop(itsName, counters(), sockets.element(), new Epoll(), sending, 0, BUFFER_BYTES));
             }
         } catch (IOException e) {
             sockets.forEach(Socket::close);

@@ -109,7 +109,7 @@ class MachineLoopTest {
     @Test
     void countsEveryDatagramOfABurstThatOverflowsItsBuffer() throws Exception {
         int burst = 500;
-        try (MachineLoop loop = MachineLoop.bind("small", LOOPBACK, Sending.UDP, 8192);
+        try (MachineLoop loop = MachineLoop.bind("small", LOOPBACK, Sending.UDP, 0, 8192);
                 DatagramSocket client = new DatagramSocket()) {
             for (int i = 0; i < burst; i++) {
                 send(client, loop.address(), new byte[100]);
@@ -127,7 +127,7 @@ class MachineLoopTest {
     void reportsTheBufferThatTheKernelGrantedAndNotTheRequest() throws Exception {
         int cap = Integer.parseInt(
                 Files.readAllLines(Path.of("/proc/sys/net/core/rmem_max")).getFirst());
-        try (MachineLoop loop = MachineLoop.bind("greedy", LOOPBACK, Sending.UDP, Integer.MAX_VALUE)) {
+        try (MachineLoop loop = MachineLoop.bind("greedy", LOOPBACK, Sending.UDP, 0, Integer.MAX_VALUE)) {
             long privilegedCap = Integer.MAX_VALUE / 2;
 
             assertThat(loop.counters().get("udp_receive_buffer_bytes").value()).isIn((long) cap, privilegedCap);

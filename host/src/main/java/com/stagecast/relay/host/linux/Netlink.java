@@ -14,6 +14,7 @@ public final class Netlink implements AutoCloseable {
     private static final int SOCK_RAW = 3;
     private static final short NLM_F_REQUEST = 1;
     private static final short NLMSG_ERROR = 2;
+    private static final short RTM_GETLINK = 18;
     private static final short RTM_GETROUTE = 26;
     private static final short RTM_GETNEIGH = 30;
     private static final int RTN_UNICAST = 1;
@@ -25,11 +26,15 @@ public final class Netlink implements AutoCloseable {
     private static final int RTA_VIA = 18;
     private static final int RTA_ENCAP = 22;
     private static final int NDA_LLADDR = 2;
+    private static final int IFLA_NUM_TX_QUEUES = 31;
 
     /** After the {@code nlmsghdr} comes an {@code rtmsg} or an {@code ndmsg}, which are equally long. */
     private static final int BODY = 16;
 
     private static final int ATTRIBUTES = BODY + 12;
+
+    /** An {@code ifinfomsg} is longer. */
+    private static final int LINK_ATTRIBUTES = BODY + 16;
 
     /** The first hop towards an address, and the address to send from. */
     public record Route(int interfaceIndex, Address nextHop, Address source) {}
@@ -76,17 +81,33 @@ public final class Netlink implements AutoCloseable {
         return found < 0 ? UNRESOLVED : Long.reverseBytes(bytes.getLong(found)) >>> 16;
     }
 
+    /** The queues that the driver has made room for, of which some may be switched off. */
+    public int sendQueues(int interfaceIndex) throws IOException {
+        begin(RTM_GETLINK);
+        bytes.putInt(BODY + 4, interfaceIndex).putInt(BODY + 12, 0);
+        length = LINK_ATTRIBUTES;
+        int found = exchange() ? find(IFLA_NUM_TX_QUEUES, LINK_ATTRIBUTES) : -1;
+        if (found < 0) {
+            throw new IOException("the kernel does not say how many queues the network interface has");
+        }
+        return bytes.getInt(found);
+    }
+
     @Override
     public void close() {
         socket.close();
     }
 
-    private void begin(short type, Address destination) {
+    private void begin(short type) {
         bytes.putShort(4, type)
                 .putShort(6, NLM_F_REQUEST)
                 .putLong(8, 0)
                 .putLong(BODY, 0)
                 .putInt(BODY + 8, 0);
+    }
+
+    private void begin(short type, Address destination) {
+        begin(type);
         bytes.put(BODY, (byte) (destination.isIpv4() ? SockAddr.INET : SockAddr.INET6));
         length = ATTRIBUTES;
         append(DESTINATION, destination);
@@ -114,7 +135,11 @@ public final class Netlink implements AutoCloseable {
 
     /** Where an attribute's value is in the answer, or -1. */
     private int find(int type) {
-        for (int at = ATTRIBUTES; at + 4 <= length; at += Math.max(4, (bytes.getShort(at) + 3) & ~3)) {
+        return find(type, ATTRIBUTES);
+    }
+
+    private int find(int type, int first) {
+        for (int at = first; at + 4 <= length; at += Math.max(4, (bytes.getShort(at) + 3) & ~3)) {
             if (bytes.getShort(at + 2) == type) {
                 return at + 4;
             }

@@ -1,6 +1,7 @@
 package com.stagecast.relay.host.send;
 
 import com.stagecast.relay.host.linux.Socket;
+import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import java.io.IOException;
 
@@ -11,6 +12,11 @@ public interface Sending {
 
     /** The counters belong to the thread that will use the outlet. */
     Outlet open(Socket socket, Counters counters) throws IOException;
+
+    /** How many threads can send this way from an address. */
+    default int queues(Address bound) throws IOException {
+        return Integer.MAX_VALUE;
+    }
 
     /** Is shown each datagram that arrives, and says whether that answers one of its own, so that no machine gets it. */
     default boolean takesAnswer(byte[] datagram, int length) {

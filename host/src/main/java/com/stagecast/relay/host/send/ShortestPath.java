@@ -66,6 +66,15 @@ public final class ShortestPath implements Sending {
         return new FallbackOutlet(this, socket, counters);
     }
 
+    /** An interface that is not there yet sets no limit. */
+    @Override
+    public int queues(Address bound) throws IOException {
+        NetworkInterface device = find(bound);
+        try (Netlink kernel = new Netlink()) {
+            return device == null ? Integer.MAX_VALUE : kernel.sendQueues(device.getIndex());
+        }
+    }
+
     @Override
     public boolean takesAnswer(byte[] datagram, int length) {
         if (length > Long.BYTES && datagram[0] == Datagram.OFFER) {
@@ -92,8 +101,7 @@ public final class ShortestPath implements Sending {
     }
 
     NetworkInterface device(Address bound) throws IOException {
-        NetworkInterface device =
-                interfaceName.isEmpty() ? ofDefaultRoute(bound) : NetworkInterface.getByName(interfaceName);
+        NetworkInterface device = find(bound);
         if (device == null || !device.isUp()) {
             throw new IOException(
                     interfaceName.isEmpty()
@@ -101,6 +109,10 @@ public final class ShortestPath implements Sending {
                             : "no interface named " + interfaceName + " is up and has an address");
         }
         return device;
+    }
+
+    private @Nullable NetworkInterface find(Address bound) throws IOException {
+        return interfaceName.isEmpty() ? ofDefaultRoute(bound) : NetworkInterface.getByName(interfaceName);
     }
 
     private static @Nullable NetworkInterface ofDefaultRoute(Address bound) throws IOException {

@@ -48,6 +48,13 @@ class ShortestPathTest {
                         "all arrived");
     }
 
+    @Test
+    void asManyBranchesAsQueuesAllUseXdp() {
+        assertThat(TwoNamespaces.run(ShortestPathTest.class, GIVEN, "branches"))
+                .contains("all arrived")
+                .doesNotContain("are taken");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "'', '', the node was not given CAP_NET_RAW",
@@ -66,12 +73,14 @@ class ShortestPathTest {
         }
         Sending sending = ShortestPath.choose(
                 args.length > 1 ? args[1] : "", () -> List.of(WITNESS), (_, sentence) -> System.out.println(sentence));
-        try (MachineLoop loop = MachineLoop.bind("near", Address.ipv4(0, 0), sending)) {
+        int branches = args[0].equals("branches") ? sending.queues(Address.ipv4(0, 0)) : 0;
+        try (MachineLoop loop = MachineLoop.bind("near", Address.ipv4(0, 0), sending, branches)) {
             Probe replies = loop.start(_ -> Probe.silent());
             awaitFarSide(loop, replies);
             switch (args[0]) {
                 case "break" -> breakAndMend(loop, replies);
                 case "copies" -> sendCopiesAcrossABreak(loop, replies);
+                case "branches" -> fillQueues(loop, replies, branches);
                 case "remake" -> remakeInterface(loop, replies);
                 default -> assertArrives(loop, replies, 0, "udp_sent_total");
             }
@@ -108,6 +117,14 @@ class ShortestPathTest {
                 assertThat(TwoNamespaces.nextEcho(replies).bytes()).hasSize(1);
             }
         }
+    }
+
+    private static void fillQueues(MachineLoop loop, Probe replies, int queues) throws Exception {
+        assertThat(queues).isEqualTo(TwoNamespaces.QUEUES);
+        loop.ask(() -> loop.branch(queues))
+                .join()
+                .forEach(branch -> branch.start().accept(replies));
+        assertArrives(loop, replies, queues, "udp_sent_total");
     }
 
     private static void remakeInterface(MachineLoop loop, Probe replies) throws Exception {

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 /** Runs a class twice, in two network namespaces on one link: on the far side with the argument {@code echo}. */
 final class TwoNamespaces {
     static final int ECHO_PORT = 5000;
+    static final int QUEUES = 2;
 
     /** Only so that a broken test ends. */
     static final int LIFE_S = 240;
@@ -24,7 +25,7 @@ final class TwoNamespaces {
             unshare -n sleep $life >/dev/null 2>&1 & far=$!
             trap 'kill $far $echo' EXIT
             while [ /proc/$far/ns/net -ef /proc/$$/ns/net ]; do sleep 0.01; done
-            ip link add near type veth peer name far netns $far
+            ip link add near numtxqueues $queues numrxqueues $queues type veth peer name far netns $far
             nsenter -t $far -n sh -ec 'ip link set lo up; ip link set far up
               ip addr add 192.0.2.2/24 dev far; ip addr add 198.51.100.9/32 dev lo
               ip addr add 2001:db8::2/64 dev far nodad; ip addr add 2001:db8:1::9/128 dev lo'
@@ -49,6 +50,7 @@ final class TwoNamespaces {
         String output = output(
                 "env",
                 "life=" + LIFE_S,
+                "queues=" + QUEUES,
                 "prefix=" + prefix,
                 "arguments=" + arguments,
                 "unshare",

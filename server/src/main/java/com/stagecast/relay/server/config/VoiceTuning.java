@@ -32,9 +32,9 @@ public record VoiceTuning(int framesPerDatagram, int sendThreads, String xdpInte
         return Math.clamp(4000L * cores, 1, 50_000);
     }
 
-    /** One core in eight is left to the hub and to key exchanges. */
-    public int threads(int seats, int cores) {
-        int useful = Math.min(cores - cores / 8, Math.ceilDiv(seats, LEAST_SEATS_A_THREAD));
+    /** One core in eight is left to the hub and to key exchanges. A thread with no queue of the interface could not use AF_XDP. */
+    public int threads(int seats, int cores, int queues) {
+        int useful = Math.min(Math.min(cores - cores / 8, queues), Math.ceilDiv(seats, LEAST_SEATS_A_THREAD));
         return sendThreads == AUTO ? Math.clamp(useful, 1, MAX_AUTO_THREADS) : sendThreads;
     }
 }

@@ -98,6 +98,7 @@ public final class RunningNode implements AutoCloseable {
     private volatile List<Node> seeds;
     private volatile ClusterFile clusterFile;
     private volatile Enrolment.File clusterToml;
+    private volatile int voiceThreads;
     private Consumer<List<Node>> onMembers = _ -> {};
 
     private RunningNode(ClusterDir dir, ClusterFile cluster, NodeConfig config, KeySource keys, Hooks hooks)
@@ -252,10 +253,8 @@ public final class RunningNode implements AutoCloseable {
         housemates.ifPresent(Housemates::reachDirectly);
         // Roles that carry audio come first, so that a restarted node is heard as early as it can be.
         for (Role role : config.node().roles().stream().sorted().toList()) {
-            Sending sending = role == Role.VOICE
-                    ? ShortestPath.choose(config.tuning().xdpInterface(), this::neighbours, RunningNode::logAside)
-                    : Sending.UDP;
-            MachineLoop loop = loop(label(role), config.bindOf(role), sending);
+            MachineLoop loop =
+                    role == Role.VOICE ? voiceLoop() : watched(MachineLoop.bind(label(role), config.bindOf(role)));
             if (hooks.putsAudioFirst()
                     && (role == Role.VOICE || role == Role.BRIDGE || role == Role.BROKER || role == Role.RECORDER)) {
                 loop.putFirst();
@@ -333,8 +332,15 @@ public final class RunningNode implements AutoCloseable {
     }
 
     /** A node without one of its threads is worse than none: it keeps its ports, and nothing restarts it. */
-    private MachineLoop loop(String name, Address local, Sending sending) throws IOException {
-        MachineLoop loop = MachineLoop.bind(name, local, sending);
+    private MachineLoop voiceLoop() throws IOException {
+        Address local = config.bindOf(Role.VOICE);
+        Sending sending = ShortestPath.choose(config.tuning().xdpInterface(), this::neighbours, RunningNode::logAside);
+        voiceThreads = config.tuning()
+                .threads(config.node().seats(), Runtime.getRuntime().availableProcessors(), sending.queues(local));
+        return watched(MachineLoop.bind(label(Role.VOICE), local, sending, voiceThreads > 1 ? voiceThreads : 0));
+    }
+
+    private MachineLoop watched(MachineLoop loop) {
         loops.push(loop);
         var _ = loop.failure().thenAccept(failure::complete);
         return loop;
@@ -411,7 +417,7 @@ public final class RunningNode implements AutoCloseable {
         if (role != null && Rehearsal.isWanted(setting, config.advertisedIp())) {
             Idleness idleness =
                     new Idleness(loops.stream().map(MachineLoop::counters).toList(), setting == null);
-            boolean hasShards = role == Role.VOICE ? voiceThreads() > 1 : brokerThreads() > 1;
+            boolean hasShards = role == Role.VOICE ? voiceThreads > 1 : brokerThreads() > 1;
             var likeness = new Rehearsal.Likeness(
                     hasShards,
                     role == Role.VOICE,
@@ -454,13 +460,8 @@ public final class RunningNode implements AutoCloseable {
                 context,
                 new VoiceOptions(
                         config.tuning().framesPerDatagram(),
-                        voiceThreads(),
+                        voiceThreads,
                         config.tuning().packetsPerSecond()));
-    }
-
-    private int voiceThreads() {
-        return config.tuning()
-                .threads(config.node().seats(), Runtime.getRuntime().availableProcessors());
     }
 
     private void serveEdges(MachineLoop loop, Started<VoiceServer> voice) throws IOException {
@@ -473,7 +474,7 @@ public final class RunningNode implements AutoCloseable {
         }
         TlsFiles tls = config.servesEdgeOverTls() ? credentials.tls() : null;
         HttpServer server =
-                keep(HttpServer.startBesideAudio(voiceThreads(), config.bindOf(Service.EDGE), tls, routes, counters));
+                keep(HttpServer.startBesideAudio(voiceThreads, config.bindOf(Service.EDGE), tls, routes, counters));
         server.holdHellosWhile(voice.machine()::isPressed);
         if (hooks.putsAudioFirst()) {
             server.execute(Priority.MIXED::take);
@@ -481,7 +482,7 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private void startCanary(Started<VoiceServer> voice) throws IOException {
-        MachineLoop loop = loop("canary", Address.of(config.bindOf(Service.CANARY)), Sending.UDP);
+        MachineLoop loop = watched(MachineLoop.bind("canary", Address.of(config.bindOf(Service.CANARY))));
         if (hooks.putsAudioFirst()) {
             loop.post(Priority.MIXED::take);
         }
