@@ -1061,6 +1061,7 @@ components:
           properties:
             audio: { type: string, description: "The Ogg Opus file, as a path or an s3:// URL." }
             index: { type: string, description: The JSON file that says who spoke when. }
+            messages: { type: string, description: "The file of the room's messages, with a line of JSON for each. Empty if there were none." }
             duration_ms: { type: integer }
             bytes: { type: integer }
             whole: { type: boolean, description: Whether the next two are 0. }

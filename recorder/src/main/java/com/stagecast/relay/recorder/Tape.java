@@ -9,6 +9,8 @@ import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.StuckMark;
 import com.stagecast.relay.protocol.listen.Track;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.MalformedException;
@@ -19,18 +21,24 @@ import com.stagecast.relay.recorder.spool.Spool;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
-/** Notes one recording's frames in the spool, with who has the floor and the reports that prove whether it has them all. */
+/** Notes one recording's frames and messages in the spool, with who has the floor and the reports that prove whether it has them all. */
 final class Tape {
     /** The most by which two paths may date one moment differently. */
     private static final long DATING_ERROR_NS = Timing.MAX_AGE_NS;
+
+    /** More than a room has senders at once. */
+    private static final int MOST_NAMED = 64;
 
     private final Spool spool;
     private final Writer note = new Writer();
     private final Writer clockNote = new Writer();
     private final SeenFrames seen = new SeenFrames();
+    private final SequencedSet<MessageSender> named = new LinkedHashSet<>();
     private final Line holders = new Line();
     private final Long2ObjectMap<Line> byTrack = new Long2ObjectOpenHashMap<>();
 
@@ -163,6 +171,21 @@ final class Tape {
     void onHolder(long heldGrant, String speaker) {
         if (heldGrant != notedGrant) {
             add(Note.writeHolder(note.clear(), heldGrant, speaker));
+        }
+    }
+
+    /** The assembly drops copies, and what was sent before the start or after the stop. */
+    void onMessage(RoomMessage message) {
+        long capturedAtUs = message.hasCapture() ? Math.max(1, clock.usOf(message.captureNs())) : 0;
+        add(Note.writeMessage(note.clear(), message, Math.max(0, clock.usOf(message.sentNs())), capturedAtUs));
+    }
+
+    void onSender(MessageSender sender) {
+        if (!sender.participant().isEmpty() && !named.contains(sender) && add(Note.writeSender(note.clear(), sender))) {
+            named.add(sender);
+            if (named.size() > MOST_NAMED) {
+                named.removeFirst();
+            }
         }
     }
 

@@ -35,7 +35,11 @@ final class TapeClock {
     }
 
     long capturedAtUs(FrameHead frame) {
-        return frame.captureNs() / 1000 + 1000 * offsetMs;
+        return usOf(frame.captureNs());
+    }
+
+    long usOf(long monotonicNs) {
+        return monotonicNs / 1000 + 1000 * offsetMs;
     }
 
     /** By how much the cluster's clock was ahead at the last look. */

@@ -4,24 +4,33 @@ import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.media.message.RoomLog;
+import com.stagecast.relay.media.message.SenderLog;
 import com.stagecast.relay.media.recording.AirReport;
 import com.stagecast.relay.media.recording.RecordingSink;
 import com.stagecast.relay.media.stream.CellFeed;
 import com.stagecast.relay.media.stream.Complaint;
 import com.stagecast.relay.media.stream.Forms;
 import com.stagecast.relay.media.stream.FrameSink;
+import com.stagecast.relay.media.stream.MessageSink;
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.message.Manifest;
+import com.stagecast.relay.protocol.message.RoomItem;
+import com.stagecast.relay.protocol.message.RoomMessage;
+import com.stagecast.relay.protocol.message.RoomValue;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.spool.Spool;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Tape}s that are running, and the feeds of their rooms. A room has two for a moment if it is stopped and started again. */
-final class Tapes implements FrameSink, RecordingSink {
+final class Tapes implements FrameSink, RecordingSink, MessageSink {
     private static final long LOOK_EVERY_NS = 100 * Timing.MS;
     /** Longer than it takes to replace a broker. */
     private static final long UNFED_AFTER_NS = 3 * Timing.SECOND;
@@ -31,6 +40,7 @@ final class Tapes implements FrameSink, RecordingSink {
     private final Spool spool;
     private final CellFeed feed;
     private final Long2ObjectMap<List<Tape>> byRoom = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<RoomLog> logs = new Long2ObjectOpenHashMap<>();
 
     private long fedAtNs;
     private long lookAtNs;
@@ -49,10 +59,15 @@ final class Tapes implements FrameSink, RecordingSink {
 
     Tape start(Recording recording, Room room) {
         if (byRoom.putIfAbsent(room.id(), new ArrayList<>()) == null) {
+            logs.put(room.id(), new RoomLog());
             feed.want(room.id());
         }
         Tape tape = new Tape(spool, new TapeClock(env, mesh.clock()), recording, room);
         tapesOf(room.id()).add(tape);
+        for (SenderLog sender : logs.get(room.id()).senders()) { // the last tape may still be running
+            tape.onSender(sender.sender());
+            sender.messages().forEach(tape::onMessage);
+        }
         return tape;
     }
 
@@ -62,6 +77,7 @@ final class Tapes implements FrameSink, RecordingSink {
         tapesOf(room).remove(tape);
         if (tapesOf(room).isEmpty()) {
             byRoom.remove(room);
+            logs.remove(room);
             feed.drop(room);
         }
     }
@@ -122,6 +138,25 @@ final class Tapes implements FrameSink, RecordingSink {
     @Override
     public RecordingSink recordings() {
         return this;
+    }
+
+    @Override
+    public MessageSink messages() {
+        return this;
+    }
+
+    @Override
+    public @Nullable RoomLog log(long room) {
+        return logs.get(room);
+    }
+
+    @Override
+    public void onItem(long room, Lane lane, RoomItem item) {
+        switch (item) {
+            case RoomMessage message -> tapesOf(room).forEach(tape -> tape.onMessage(message));
+            case Manifest manifest -> tapesOf(room).forEach(tape -> tape.onSender(manifest.sender()));
+            case RoomValue _ -> {}
+        }
     }
 
     @Override

@@ -28,6 +28,7 @@ import com.stagecast.relay.control.ops.RoomReactions;
 import com.stagecast.relay.control.ops.RoomTotals;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.core.directory.CanaryState;
+import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.protocol.env.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,6 +60,7 @@ public final class Json {
             .withConfigOverride(RecordingInfo.class, Json::mayBeLeftOut)
             .withConfigOverride(RoomTotals.class, Json::mayBeLeftOut)
             .withConfigOverride(RoomReactions.class, Json::mayBeLeftOut)
+            .addMixIn(RecordingFile.class, OlderFile.class)
             .addModule(new SimpleModule()
                     .addSerializer(Address.class, new AddressWriter())
                     .addDeserializer(Address.class, new AddressReader())
@@ -80,6 +82,12 @@ public final class Json {
     private static void mayBeLeftOut(MutableConfigOverride type) {
         type.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.SET))
                 .setIncludeAsProperty(JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null));
+    }
+
+    /** An older registry says nothing of messages. */
+    private interface OlderFile {
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String messages();
     }
 
     private static final class AddressWriter extends JsonSerializer<Address> {

@@ -88,8 +88,12 @@ final class Api {
         if (!json) {
             forPeople.accept(tree);
         }
+        printText(json ? tree + "\n" : Tables.of(tree));
+    }
+
+    void printText(String text) {
         PrintWriter out = spec.commandLine().getOut();
-        out.print(json ? tree + "\n" : Tables.of(tree));
+        out.print(text);
         if (out.checkError()) { // It flushes first.
             throw new Failure(StandardOutput.BROKEN);
         }

@@ -119,6 +119,7 @@ public final class Broker implements Machine {
         mesh.on(Topic.FENCE, (from, in) -> FenceMessage.readAll(in, message -> onFence(from, message)));
         reactions = new BrokerReactions(mesh, self, bridges);
         mesh.on(Topic.REACTIONS, reactions::onMessage);
+        mesh.on(Topic.MESSAGES, new BackendIntake(env, mesh, messages)::onMessage);
         mesh.on(Topic.CENSUS, census::onMessage);
     }
 

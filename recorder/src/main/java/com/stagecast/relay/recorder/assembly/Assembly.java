@@ -11,6 +11,7 @@ import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.ogg.OpusWriter;
 import com.stagecast.relay.recorder.ogg.Soundtrack;
 import com.stagecast.relay.recorder.piece.Contents;
+import com.stagecast.relay.recorder.piece.Note;
 import com.stagecast.relay.recorder.piece.Pieces;
 import com.stagecast.relay.recorder.store.Store;
 import java.io.IOException;
@@ -40,6 +41,7 @@ public final class Assembly {
     private final Contents contents = new Contents();
     private final Gaps gaps;
     private final Speech speech;
+    private final MessageFile messages;
 
     /** By a voice's track, and under 0 for the lone holders. */
     private final Map<Long, Strays> strays;
@@ -55,6 +57,7 @@ public final class Assembly {
         this.survey = survey;
         this.strays = strays;
         timeline = new Timeline(recording, survey::stepNs);
+        messages = new MessageFile(recording, pieces);
         gaps = new Gaps(recording, survey);
         speech = new Speech(survey.holders);
     }
@@ -165,8 +168,9 @@ public final class Assembly {
             assembly = new Assembly(recording, pieces, survey, strays);
             store.put(audio, assembly.contentOf(keys));
         }
+        String messages = assembly.putMessages(store, RecordingFile.messagesBeside(audio));
         pieces.addContents(name.substring(name.indexOf('/') + 1), assembly.contents);
-        RecordingIndex result = assembly.index(store.locate(audio), store.locate(index));
+        RecordingIndex result = assembly.index(store.locate(audio), store.locate(index), messages);
         store.put(index, out -> out.write(result.toJson()));
         return result;
     }
@@ -215,7 +219,9 @@ public final class Assembly {
             if (pieces.readsAll()) {
                 contents.addPiece(key);
             }
-            timeline.addPiece(survey.notesOf(key, 0));
+            List<Note> notes = survey.notesOf(key, 0);
+            timeline.addPiece(notes);
+            messages.onPiece(key, notes, timeline::shiftNs);
         }
         passBefore(Mark.LAST, takeovers);
         takeovers.flush();
@@ -272,13 +278,23 @@ public final class Assembly {
         }
     }
 
-    private RecordingIndex index(String audio, String index) {
+    /** Returns where they are, or the empty text if there are none. */
+    private String putMessages(Store store, String key) throws IOException {
+        if (messages.isEmpty()) {
+            return "";
+        }
+        store.put(key, out -> messages.write(out, stopMs));
+        return store.locate(key);
+    }
+
+    private RecordingIndex index(String audio, String index, String messagesAt) {
         List<RecordingIndex.Hole> holes = gaps.holes();
         List<RecordingIndex.Span> unwatched =
                 gaps.unwatched(pieces.readsAll() ? Point.ofCatalog(recording.id()) : null, stopMs);
         RecordingFile file = new RecordingFile(
                 audio,
                 index,
+                messagesAt,
                 durationMs,
                 bytes,
                 holes.isEmpty() && unwatched.isEmpty(),

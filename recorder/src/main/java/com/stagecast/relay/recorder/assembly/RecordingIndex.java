@@ -2,6 +2,9 @@ package com.stagecast.relay.recorder.assembly;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -28,7 +31,15 @@ public record RecordingIndex(
     private static final ObjectMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(SerializationFeature.INDENT_OUTPUT)
+            .addMixIn(RecordingFile.class, WithoutMessages.class)
             .build();
+
+    /** A file without messages does not name the field, which a recorder of level 1 would refuse. */
+    private interface WithoutMessages {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String messages();
+    }
 
     /** The speaker is empty if no recorder learnt who had the floor. */
     public record Turn(String speaker, long startMs, long endMs) {}

@@ -209,7 +209,7 @@ final class Survey {
                         .computeIfAbsent(lanes, _ -> new Spans())
                         .add(fromMs - recording.startedAtMs(), toMs - recording.startedAtMs());
             case Note.Setback(long byMs) -> setbackMs = Math.max(setbackMs, byMs);
-            case Note.Age _, Note.Unknown _ -> {}
+            case Note.Age _, Note.Message _, Note.Sender _, Note.Unknown _ -> {}
         }
     }
 

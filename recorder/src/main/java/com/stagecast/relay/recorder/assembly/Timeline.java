@@ -113,6 +113,11 @@ final class Timeline {
         frames.forEach(this::place);
     }
 
+    /** What is added to a tape's times, as far as the pieces so far show. */
+    long shiftNs(long tape) {
+        return tapeOf(tape).shiftNs;
+    }
+
     /** Removes the frames before a mark, and returns them in their order. */
     List<Frame> takeBefore(Mark mark) {
         Map<Mark, Copy> due = waiting.headMap(mark);

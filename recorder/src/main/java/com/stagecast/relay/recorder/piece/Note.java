@@ -1,8 +1,11 @@
 package com.stagecast.relay.recorder.piece;
 
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.media.recording.AirReport;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Track;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -92,6 +95,12 @@ public sealed interface Note {
     /** The cluster's clock has gone back. Only format 1, whose tapes had no clocks of their own, noted this. */
     record Setback(long byMs) implements Note {}
 
+    /** Its sender has no name here. Only {@link Levels#MESSAGES} has messages, so no recorder that is too old for them meets one. */
+    record Message(RoomMessage message) implements Note {}
+
+    /** Names the speaker who sends under a grant and a source. */
+    record Sender(MessageSender sender) implements Note {}
+
     /** A kind that a later release has added. */
     record Unknown(int kind) implements Note {}
 
@@ -132,6 +141,25 @@ public sealed interface Note {
         return out.u8(12).bytes(writeAudio(new Writer(), frame, capturedAtUs).toBytes());
     }
 
+    /** @param capturedAtUs 0 for none */
+    static Writer writeMessage(Writer out, RoomMessage message, long sentAtUs, long capturedAtUs) {
+        Writer note = message.sender()
+                .write(new Writer())
+                .varint(message.number())
+                .varint(sentAtUs)
+                .varint(capturedAtUs);
+        return out.u8(13)
+                .bytes(note.text(message.topic())
+                        .bytes(message.data())
+                        .bool(message.retain())
+                        .toBytes());
+    }
+
+    static Writer writeSender(Writer out, MessageSender sender) {
+        return out.u8(14)
+                .bytes(sender.write(new Writer()).text(sender.participant()).toBytes());
+    }
+
     static Note read(Reader whole) {
         int kind = whole.u8();
         Reader in = kind >= FIRST_SIZED_KIND ? new Reader(whole.bytes()) : whole;
@@ -164,6 +192,8 @@ public sealed interface Note {
                 in.skip(1);
                 yield new Unflagged(readAudio(in));
             }
+            case 13 -> readMessage(in);
+            case 14 -> new Sender(new MessageSender(in.varint(), in.varint(), in.text()));
             default -> new Unknown(kind);
         };
     }
@@ -189,6 +219,15 @@ public sealed interface Note {
                 Lane.A,
                 0,
                 in.bytes()));
+    }
+
+    private static Message readMessage(Reader in) {
+        MessageSender sender = MessageSender.read(in);
+        long number = in.varint();
+        long sentNs = 1000 * in.varint();
+        long capturedAtUs = in.varint();
+        long captureNs = capturedAtUs == 0 ? RoomMessage.NO_CAPTURE : 1000 * capturedAtUs;
+        return new Message(new RoomMessage(sender, number, sentNs, captureNs, in.text(), in.bytes(), in.bool()));
     }
 
     private static Clock readClock(Reader in, boolean hasFlaggedFrames) {

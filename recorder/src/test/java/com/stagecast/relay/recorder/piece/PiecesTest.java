@@ -113,7 +113,7 @@ class PiecesTest {
     @Test
     void aMarkerOfFormatOneKeepsItsBytesAndOutlastsThePieces() throws IOException {
         Pieces pieces = new Pieces(new FolderStore(folder), RECORDING);
-        Ending ending = new Ending(10, 20, new RecordingFile("x.opus", "x.json", 3, 4, false, 5, 6));
+        Ending ending = new Ending(10, 20, new RecordingFile("x.opus", "x.json", "", 3, 4, false, 5, 6));
         assertThat(pieces.ending()).isNull();
 
         Clearing.clear(new FolderStore(folder), RECORDING, "a", ending);

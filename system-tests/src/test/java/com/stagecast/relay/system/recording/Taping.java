@@ -8,24 +8,19 @@ import com.stagecast.relay.control.ops.Event;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.Write;
-import com.stagecast.relay.control.registry.state.RegistryState;
-import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.core.log.ReplicatedState;
-import com.stagecast.relay.core.mesh.Mesh;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimStorage;
-import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.recorder.assembly.RecordingIndex;
 import com.stagecast.relay.recorder.ogg.OpusReader;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import com.stagecast.relay.sim.SimProcess;
+import com.stagecast.relay.system.Backups;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -143,27 +138,11 @@ final class Taping {
     }
 
     byte[] backUp() throws IOException {
-        return bytesOf(cluster.nodes(Role.REGISTRY).getFirst().records());
+        return Backups.take(cluster);
     }
 
     void restore(byte[] backup) throws IOException {
-        List<Node> registry = cluster.layout().nodes(Role.REGISTRY, "");
-        registry.forEach(cluster.fleet()::kill);
-        NodeContext context = cluster.nodes(Role.REGISTRY).getFirst().context(cluster.client());
-        RegistryState restored =
-                new RegistryState(context, new Mesh(context, Role.REGISTRY), RegistryState.Observer.NONE);
-        restored.restore(new ByteArrayInputStream(backup));
-        restored.onRecovered(cluster.wallMs());
-        restored.salvage(_ -> {}, List.of()).forEach(restored::apply);
-        cluster.replaceRegistryRecords(bytesOf(restored));
-        registry.forEach(cluster.fleet()::start);
-        run(15 * SECOND);
-    }
-
-    private static byte[] bytesOf(ReplicatedState state) throws IOException {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        state.snapshot().writeTo(bytes);
-        return bytes.toByteArray();
+        Backups.restore(cluster, backup);
     }
 
     /** What the store holds, apart from the finished recording's markers, of which exactly one must be its ending. */
