@@ -65,6 +65,9 @@ public final class Bench {
             if (startCrowd > 0) {
                 return new StartBench(testbed, startCrowd).play();
             }
+            if (trial.server().messages()) {
+                return new MessagesBench(trial, testbed).play();
+            }
             return trial.joins().rates().isEmpty()
                     ? new FanOutBench(trial, testbed).play()
                     : new JoinBench(trial, testbed).play();

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
 
 /** Real listeners on a few threads. */
@@ -130,6 +131,15 @@ final class Crowd implements AutoCloseable {
                 .mapToLong(Ear::worstGapNs)
                 .max()
                 .orElse(0)));
+    }
+
+    void react() {
+        sections.forEach(section -> section.swarm().post(() -> section.ears().forEach(Ear::react)));
+    }
+
+    long least(ToLongFunction<Ear> figure) {
+        return Collections.min(
+                each(section -> section.ears().stream().mapToLong(figure).min().orElse(Long.MAX_VALUE)));
     }
 
     void count(long fromNs, long untilNs) {

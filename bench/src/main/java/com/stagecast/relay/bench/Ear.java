@@ -1,10 +1,13 @@
 package com.stagecast.relay.bench;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.Seating;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every frame that one listener plays. */
@@ -17,6 +20,10 @@ final class Ear implements ListenerEvents {
     private long playedNs;
     private long worstGapNs;
     private @Nullable Victims victims;
+    private boolean wantsMessages;
+    private int messages;
+    private long reactions;
+    private Runnable reaction = () -> {};
 
     Ear(Tally tally, int room) {
         this.tally = tally;
@@ -66,6 +73,46 @@ final class Ear implements ListenerEvents {
         if (victims != null && was && !onMeasuredServer) {
             victims.onMoved();
         }
+    }
+
+    void askForMessages() {
+        wantsMessages = true;
+    }
+
+    void reactWith(Runnable how) {
+        reaction = how;
+    }
+
+    void react() {
+        reaction.run();
+    }
+
+    long messages() {
+        return messages;
+    }
+
+    long reactions() {
+        return reactions;
+    }
+
+    @Override
+    public boolean wantsMessages() {
+        return wantsMessages;
+    }
+
+    @Override
+    public void onMessage(RoomMessage message) {
+        tally.wrong += Arrays.equals(message.data(), MessagesBench.data(messages++)) ? 0 : 1;
+    }
+
+    @Override
+    public boolean wantsReactions() {
+        return wantsMessages;
+    }
+
+    @Override
+    public void onReactions(Map<String, Long> totals) {
+        reactions = totals.getOrDefault(MessagesBench.REACTION, 0L);
     }
 
     @Override

@@ -52,7 +52,15 @@ final class RelayEntrance implements Crowd.Entrance {
             client.tap(ear::onSent);
             if (web == null) {
                 ear.onCalling(true);
-                client.start(new ListenerMachine(client, testbed.relay(), token, ListenerOptions.DEFAULT, ear));
+                if (testbed.hasMessages()) {
+                    ear.askForMessages();
+                }
+                ListenerMachine sdk = new ListenerMachine(client, testbed.relay(), token, ListenerOptions.DEFAULT, ear);
+                ear.reactWith(() -> {
+                    sdk.react(MessagesBench.REACTION, 1);
+                    client.wake();
+                });
+                client.start(sdk);
                 return;
             }
             List<Node> servers = testbed.servers();

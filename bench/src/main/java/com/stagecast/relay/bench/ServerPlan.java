@@ -11,7 +11,9 @@ import com.stagecast.relay.server.config.VoiceTuning;
  * @param warmsUp whether listeners wait until it has warmed up, as they would before a show
  * @param beside how many apps are seated before a rush
  * @param stalling how many WebSockets stop reading after it
+ * @param messages whether it is sent messages and reactions, in turns with audio alone
  */
-public record ServerPlan(int threads, int neighbours, int stolenHost, boolean warmsUp, int beside, int stalling) {
-    static final ServerPlan ALONE = new ServerPlan(VoiceTuning.AUTO, 0, 0, false, 0, 0);
+public record ServerPlan(
+        int threads, int neighbours, int stolenHost, boolean warmsUp, int beside, int stalling, boolean messages) {
+    static final ServerPlan ALONE = new ServerPlan(VoiceTuning.AUTO, 0, 0, false, 0, 0, false);
 }

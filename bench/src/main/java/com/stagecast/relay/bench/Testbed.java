@@ -93,10 +93,18 @@ final class Testbed implements AutoCloseable {
         }
         nodes.found();
         nodes.awaitReady(READY_WITHIN, List.of(Neighbours.PREFIX + 1));
-        String admin = mint(minter, "bench", "", Claims.Access.ADMIN);
-        try (ApiClient api = new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile())) {
+        try (ApiClient api = api()) {
             IntStream.range(0, trial.rooms()).parallel().forEach(room -> openRoom(api, room));
         }
+    }
+
+    ApiClient api() throws IOException {
+        String admin = mint(minter, "bench", "", Claims.Access.ADMIN);
+        return new ApiClient(dir.apiUrls(), () -> admin, dir.authorityFile());
+    }
+
+    boolean hasMessages() {
+        return trial.server().messages();
     }
 
     /** Makes a room whose floor is held by "caster", and returns its id. */

@@ -137,6 +137,12 @@ final class FanOutCommand implements Callable<Integer> {
     @Option(names = "--stall", paramLabel = "N", description = "After a --rush, this many WebSockets stop reading.")
     private int stalling;
 
+    @Option(
+            names = "--messages",
+            description =
+                    "Measure in turns what five messages of 200 bytes a second, and a reaction of every listener, add to the server's CPU.")
+    private boolean messages;
+
     @Option(names = "-J", paramLabel = "OPTION", description = "An option for the voice server's JVM.")
     private List<String> serverOptions = new ArrayList<>();
 
@@ -159,6 +165,14 @@ final class FanOutCommand implements Callable<Integer> {
         require(
                 !rush || (rooms == 1 && !memory && peer.isEmpty()),
                 "--rush is into one room: leave out --rooms, --memory and --peer");
+        require(
+                !messages
+                        || (client == Trial.Client.SDK
+                                && rooms == 1
+                                && wave == 0
+                                && peer.isEmpty()
+                                && !(crowd || rush || memory || sendOnly)),
+                "--messages is for one room of real sdk listeners");
         require(beside == 0 || (beside > 0 && rush), "--beside must be at least 0, and needs --rush");
         require(
                 stalling == 0 || (stalling > 0 && rush && client == Trial.Client.WEBSOCKET),
@@ -192,7 +206,7 @@ final class FanOutCommand implements Callable<Integer> {
                 rush,
                 peer,
                 serverOptions,
-                new ServerPlan(threads, neighbours, stolenHost, warm, beside, stalling),
+                new ServerPlan(threads, neighbours, stolenHost, warm, beside, stalling, messages),
                 Trial.Joins.NONE,
                 crowdPlan(server)));
     }

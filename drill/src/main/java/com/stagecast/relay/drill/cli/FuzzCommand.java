@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.cli;
 import com.stagecast.relay.drill.fuzz.Campaign;
 import com.stagecast.relay.drill.fuzz.RandomCaps;
 import com.stagecast.relay.drill.fuzz.RandomLosses;
+import com.stagecast.relay.drill.fuzz.RandomMessages;
 import com.stagecast.relay.drill.fuzz.RandomRecordings;
 import com.stagecast.relay.drill.fuzz.RandomScenario;
 import com.stagecast.relay.drill.fuzz.RandomSources;
@@ -54,6 +55,9 @@ public final class FuzzCommand implements Callable<Integer> {
 
     @Option(names = "--browsers", description = RandomCommand.BROWSERS)
     private boolean browsers;
+
+    @Option(names = "--messages", description = RandomCommand.MESSAGES)
+    private boolean messages;
 
     @Option(names = "--moves", description = RandomCommand.MOVES)
     private boolean moves;
@@ -116,6 +120,10 @@ public final class FuzzCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--browsers goes with none of FILE, --failover, --sources, --recordings and --upgrades");
         }
+        if (messages && (judgesItself || !files.isEmpty())) {
+            throw new IllegalArgumentException(
+                    "--messages goes only with the default schedules, --harsh and --failover");
+        }
         if (files.isEmpty() && !bursts.isEmpty()) {
             throw new IllegalArgumentException("--bursts needs a FILE");
         }
@@ -153,7 +161,8 @@ public final class FuzzCommand implements Callable<Integer> {
                 + (stolen ? " --stolen-time" : "")
                 + (shared ? " --shared-link" : "")
                 + (moves ? " --moves" : "")
-                + (browsers ? " --browsers" : "");
+                + (browsers ? " --browsers" : "")
+                + (messages ? " --messages" : "");
         return new Series(
                 "random" + kind,
                 seed -> {
@@ -163,7 +172,8 @@ public final class FuzzCommand implements Callable<Integer> {
                     toml = shared ? RandomScenario.usual(seed, harsh).withSharedLink(toml) : toml;
                     toml = moves ? RandomScenario.withMoves(toml) : toml;
                     toml = browsers ? RandomScenario.withBrowsers(toml) : toml;
-                    return Scenario.parse(stolen ? RandomScenario.withStolenTime(toml) : toml);
+                    toml = stolen ? RandomScenario.withStolenTime(toml) : toml;
+                    return Scenario.parse(messages ? RandomMessages.addTo(toml, seed) : toml);
                 },
                 "random --seed SEED" + kind + " >s.toml && stagecast drill s.toml --sim");
     }

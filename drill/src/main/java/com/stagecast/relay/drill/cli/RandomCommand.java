@@ -1,6 +1,7 @@
 package com.stagecast.relay.drill.cli;
 
 import com.stagecast.relay.drill.fuzz.RandomLosses;
+import com.stagecast.relay.drill.fuzz.RandomMessages;
 import com.stagecast.relay.drill.fuzz.RandomScenario;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,6 +19,7 @@ public final class RandomCommand implements Runnable {
     static final String BROWSERS = "Has most listeners use the browser client, on WebRTC or WebSocket.";
 
     static final String MOVES = "Has speakers in far regions, whom their room follows, and judges only safety.";
+    static final String MESSAGES = "Adds messages, reactions and hands, with a silent room and a stage.";
     static final String SHARED = "Puts some listeners behind one link, which dips.";
 
     @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -40,6 +42,9 @@ public final class RandomCommand implements Runnable {
 
     @Option(names = "--browsers", description = BROWSERS)
     private boolean browsers;
+
+    @Option(names = "--messages", description = MESSAGES)
+    private boolean messages;
 
     @Option(names = "--moves", description = MOVES)
     private boolean moves;
@@ -71,9 +76,10 @@ public final class RandomCommand implements Runnable {
                     || faults != 0
                     || listeners != RandomScenario.USUAL_LISTENERS
                     || settleS != RandomScenario.USUAL_SETTLE_S) {
-                throw new IllegalArgumentException("--failover takes no other options than --seed and --handoffs");
+                throw new IllegalArgumentException(
+                        "--failover takes no other options than --seed, --handoffs and --messages");
             }
-            System.out.print(RandomLosses.toToml(seed, handoffs));
+            print(RandomLosses.toToml(seed, handoffs));
             return;
         }
         if (faults < 0 || listeners < 1 || !(settleS >= 1 && settleS <= 600)) {
@@ -84,6 +90,10 @@ public final class RandomCommand implements Runnable {
         String toml = shared ? random.withSharedLink(random.toToml(handoffs)) : random.toToml(handoffs);
         toml = moves ? RandomScenario.withMoves(toml) : toml;
         toml = browsers ? RandomScenario.withBrowsers(toml) : toml;
-        System.out.print(stolen ? RandomScenario.withStolenTime(toml) : toml);
+        print(stolen ? RandomScenario.withStolenTime(toml) : toml);
+    }
+
+    private void print(String toml) {
+        System.out.print(messages ? RandomMessages.addTo(toml, seed) : toml);
     }
 }

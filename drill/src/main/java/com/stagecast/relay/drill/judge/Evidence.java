@@ -95,6 +95,12 @@ final class Evidence {
         return owedNs;
     }
 
+    /** Whether a room's speaker kept the floor, and could speak, throughout a stretch. */
+    boolean isOnAir(int room, long fromNs, long toNs) {
+        return offAirByRoom.getOrDefault(room, List.of()).stream()
+                .noneMatch(off -> off.fromNs() <= toNs && off.toNs() > fromNs);
+    }
+
     /** Who, when and near what, for a person. */
     String describe(Finding finding) {
         if (finding.what().isEmpty()) {

@@ -21,6 +21,7 @@ public final class Judge {
     private final Tally tally;
     private final Silences silences;
     private final Fencing fencing;
+    private final Map<String, Double> messageFigures = new LinkedHashMap<>();
 
     private Judge(Evidence evidence) {
         this.evidence = evidence;
@@ -29,6 +30,9 @@ public final class Judge {
         fencing = new Fencing(evidence);
         Delivery.judge(evidence);
         Admission.judge(evidence);
+        messageFigures.putAll(new Messages(evidence).figures());
+        messageFigures.putAll(new Reactions(evidence).figures());
+        messageFigures.putAll(new Hands(evidence).figures());
     }
 
     /**
@@ -118,6 +122,7 @@ public final class Judge {
             details.put("delivered_on_lossy_links", (double) tally.get(Sum.LOSSY_PLAYED) / lossyOwed);
         }
         details.putAll(Delivery.byClient(evidence));
+        details.putAll(messageFigures);
         details.put("handoffs", (double) fencing.handoffs.size());
         if (!fencing.handoffs.isEmpty()) {
             details.put("handoffs_done_in_5_s", fencing.shareDoneInTime());

@@ -31,6 +31,10 @@ final class Limits {
             Key.DELIVERED_IN_DIPS,
             Key.SHARED_LINK_OVERRUN_S,
             Key.LATENCY_P99_MS,
+            Key.MESSAGE_LATENCY_P99_MS,
+            Key.CAPTION_ERROR_MS,
+            Key.RETAINED_WAIT_MS,
+            Key.DELIVERED_REACTIONS,
             Key.DELIVERED,
             Key.DELIVERED_WORST_LISTENER);
 

@@ -3,6 +3,7 @@ package com.stagecast.relay.drill.play;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Script;
+import com.stagecast.relay.drill.record.MessageTally;
 import com.stagecast.relay.drill.rig.RoomSettings;
 import com.stagecast.relay.drill.scenario.Turns;
 import com.stagecast.relay.protocol.name.Names;
@@ -77,6 +78,8 @@ final class Chair {
         inStudio(Studio::connect);
         ControlClient.Done held = answer -> {
             onSettled(answer);
+            new Announcer(stage, room).start();
+            new Moderator(stage, room).start();
             then.run();
         };
         if (turns.onStage()) {
@@ -137,6 +140,10 @@ final class Chair {
         long nowNs = stage.nowNs();
         inStudio(_ -> studio.onRequested(nowNs));
         control.grant(room.name(), Talker.nameOf(speaker % speakers), answer -> {
+            if (answer != null && room.group().messages().isUsed()) {
+                stage.tally.messages.fences.add(
+                        new MessageTally.Fence(room.number(), answer.floor().grant(), stage.nowNs()));
+            }
             if (alone) {
                 onSettled(answer);
             } else if (--awaited == 0 && !ended) {

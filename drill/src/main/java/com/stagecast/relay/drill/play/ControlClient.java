@@ -28,7 +28,7 @@ final class ControlClient {
     /** A larger show has a larger backend, or its rooms could not open in time through a far registry. */
     private static final int ROOMS_A_CONNECTION = 30;
 
-    private static final long RETRY_NS = 50 * Timing.MS;
+    static final long RETRY_NS = 50 * Timing.MS;
 
     private final Stage stage;
     private final Map<String, RoomHistory> histories = new LinkedHashMap<>();

@@ -84,6 +84,10 @@ final class Crowd {
                         in(move.from(), move.share()),
                         place -> place.move(index, to.get(place.number % to.size())));
             }
+            case Event.React react -> {
+                note(index, event, "%.0f%% react".formatted(100 * react.share()));
+                among(event, in(react.room(), react.share()), Place::react);
+            }
             case Event.AddCell _ -> addCell(index, event);
             case Event.Throttle(double bytesPerSecond, long queueMs) -> {
                 note(index, event, "the network is throttled");

@@ -112,6 +112,12 @@ final class Place {
         }
     }
 
+    void react() {
+        if (visit != null) {
+            visit.withFan(Fan::react);
+        }
+    }
+
     void depart(boolean goodbye) {
         if (visit != null) {
             visit.depart(goodbye);

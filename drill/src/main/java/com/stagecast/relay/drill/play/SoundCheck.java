@@ -11,6 +11,7 @@ import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.drill.scenario.RoomGroup;
 import com.stagecast.relay.drill.scenario.Scenario;
 import com.stagecast.relay.drill.scenario.Seeds;
+import com.stagecast.relay.drill.scenario.Signals;
 import com.stagecast.relay.drill.scenario.Turns;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.List;
@@ -28,6 +29,7 @@ final class SoundCheck {
     private static final long RUN_NS = 14 * Timing.SECOND;
     private static final int ONE_LISTENER_IN = 16;
     private static final int LEAST_LISTENERS = 200;
+    private static final double HANDS_SHARE = 0.02;
     private static final Curve CURVE = new Curve(List.of(
             new Curve.Point(0, 0),
             new Curve.Point(RUN_NS / 2, 1),
@@ -70,6 +72,10 @@ final class SoundCheck {
     /** Its listeners are numbered as the show's are, so each host has the same part of them. */
     private static Scenario scenario(Scenario show) {
         Turns turns = new Turns(2, Draw.of(4), false, false, 0, 0, false, NOBODY, false, false);
+        RoomGroup first = show.rooms().getFirst();
+        Signals signals = new Signals(
+                show.hasReactions(first) ? new Draw.Uniform(0.2, 1) : Draw.ZERO,
+                new Episode(first.signals().hands().share() > 0 ? HANDS_SHARE : 0, Draw.of(1)));
         RoomGroup room = new RoomGroup(
                 "sound~check",
                 1,
@@ -82,8 +88,10 @@ final class SoundCheck {
                 new Draw.Uniform(1, 3),
                 Draw.ZERO,
                 0,
-                show.rooms().getFirst().talk(),
-                turns);
+                first.talk(),
+                turns,
+                first.messages(),
+                signals);
         Habits habits = new Habits(
                 Draw.ZERO,
                 Draw.of(20),

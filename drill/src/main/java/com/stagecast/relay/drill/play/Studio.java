@@ -30,6 +30,7 @@ final class Studio {
     private final List<Talker> talkers = new ArrayList<>();
     private final Runnable nextSlot = this::speak;
     private final boolean isStage;
+    private final Outbox outbox;
     private Talker holder;
 
     /** On a stage, the stamps count turns where they would have the grant. */
@@ -51,6 +52,11 @@ final class Studio {
         for (int i = 0; i < speakers; i++) {
             talkers.add(new Talker(crew, room, i, random, onFloor));
         }
+        outbox = new Outbox(
+                room,
+                room.group().messages().speakerPerS(),
+                crew.tally.messages,
+                crew.stage.scenario.seeds().stream("speakers' messages", room.number()));
         isStage = room.group().turns().onStage();
         holder = talkers.getFirst();
         holder.mustTalkBy(room.opensNs());
@@ -130,6 +136,7 @@ final class Studio {
         boolean owed = onAir && isSpeech(holder);
         owedSoFar += owed ? 1 : 0;
         Talk talk = room.group().talk();
+        boolean isMessageDue = captureNs >= outbox.dueNs();
         for (Talker talker : talkers) {
             long under =
                     isStage && (changing || turn == 0 || !talker.equals(holder)) ? 0 : talker.talksUnder(captureNs);
@@ -141,6 +148,9 @@ final class Studio {
                 talker.send(wrap(Stamp.withStalled(stamp, stalledSoFar), stamped), under, captureNs);
             } else if (under != 0 && talk.silence() == Talk.Silence.DTX && slot % SLOTS_PER_DTX_FRAME == 0) {
                 talker.send(wrap(Stamp.dtx(script, stamped, slot), stamped), under, captureNs);
+            }
+            if (under != 0 && isMessageDue) {
+                talker.sendMessage(outbox, onAir && talker.equals(holder) && (isStage || under == grant), captureNs);
             }
         }
         crew.at(script.captureNs(++slot), nextSlot);

@@ -4,12 +4,15 @@ import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Fault;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.programme.Script;
+import com.stagecast.relay.drill.record.MessageStamp.Author;
 import com.stagecast.relay.drill.rig.Device;
 import com.stagecast.relay.drill.rig.LinkModel;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.Track;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Role;
@@ -58,6 +61,8 @@ final class Talker implements SpeakerEvents, Device.Watcher {
     private final String region;
     private @Nullable Line line;
 
+    private int connections;
+    private int messages;
     private long sentGrant;
     private long firstSentNs;
     private int framesUnderGrant;
@@ -110,6 +115,7 @@ final class Talker implements SpeakerEvents, Device.Watcher {
                 room.group().turns().nearWrap() ? SpeakerOptions.startingNearWrap() : SpeakerOptions.DEFAULT;
         Env env = new SteppedEnv(device.env(), () -> clockStepMs);
         line = new Line(this, device, new SpeakerMachine(env, relay(), token, options, this));
+        connections++;
         device.run(line);
     }
 
@@ -174,6 +180,24 @@ final class Talker implements SpeakerEvents, Device.Watcher {
                 firstSentNs = captureNs;
             }
         }
+        line.device.wake();
+    }
+
+    /** Sends the outbox's next message, which goes with the sound of this moment. */
+    void sendMessage(Outbox outbox, boolean owed, long captureNs) {
+        if (line == null || captureNs < frozenUntilNs) {
+            return;
+        }
+        Author author = new Author(index + 1, line.sdk.grant(), connections);
+        Outbox.Letter letter = outbox.next(author, ++messages, owed, captureNs);
+        Long deviceCaptureNs = letter.stamp.timed() ? line.device.env().nowNs() - (nowNs() - captureNs) : null;
+        line.sdk.sendMessage(
+                new OutgoingMessage(letter.stamp.topic(), letter.data, deviceCaptureNs, letter.stamp.retained()),
+                result -> {
+                    if (result != SendResult.UNCONFIRMED) {
+                        letter.onAnswer(result != SendResult.ACCEPTED, nowNs());
+                    }
+                });
         line.device.wake();
     }
 

@@ -3,22 +3,29 @@ package com.stagecast.relay.drill.play;
 import com.stagecast.relay.drill.programme.RoomPlan;
 import com.stagecast.relay.drill.record.Ear;
 import com.stagecast.relay.drill.record.Envelope;
+import com.stagecast.relay.drill.record.MessageCheck;
+import com.stagecast.relay.drill.record.Stamp;
 import com.stagecast.relay.drill.record.Tally;
 import com.stagecast.relay.drill.rig.Device;
 import com.stagecast.relay.drill.scenario.Client;
 import com.stagecast.relay.drill.scenario.Habits;
 import com.stagecast.relay.drill.scenario.Key;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Playout;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.listen.Voice;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One listener's stay in one room: the application around the real SDK, which reports all that it sees. */
@@ -150,6 +157,9 @@ final class Visit implements ListenerEvents {
         checkAnswered(nowNs);
         judging = false;
         ear.close(nowNs);
+        if (phone != null) {
+            phone.stopJudging();
+        }
         if (phone != null && place.client == Client.SDK && ear.hasHeard() && ear.isUndisturbed()) {
             tally.measure(Key.PLAYOUT_DELAY_MS, phone.playout.delayNs() / 1e6, nowNs, ear.who());
         }
@@ -181,6 +191,49 @@ final class Visit implements ListenerEvents {
                 ear.onConcealed(phone.playout.concealedNs() - concealedNs, nowNs);
             }
             ear.onFrame(bare, nowNs, phone.app.heldNs().getAsLong());
+            if (phone.messages != null && bare.payload().length != Stamp.DTX_BYTES) {
+                phone.messages.onFrame(frame, ear.lastCaptureNs(), nowNs);
+            }
+        }
+    }
+
+    @Override
+    public boolean wantsMessages() {
+        return place.client == Client.SDK && room.group().messages().isUsed();
+    }
+
+    @Override
+    public void onMessage(RoomMessage message) {
+        if (phone != null && phone.messages != null) {
+            phone.messages.onMessage(message, stage.fromRig(phone.device.drillNs()));
+        }
+    }
+
+    @Override
+    public void onMessagesMissed(MessageSender sender, long count) {
+        if (phone != null && phone.messages != null) {
+            phone.messages.onMissed(sender, count);
+        }
+    }
+
+    @Override
+    public boolean wantsReactions() {
+        return place.client == Client.SDK && stage.scenario.hasReactions(room.group());
+    }
+
+    @Override
+    public void onReactions(Map<String, Long> totals) {
+        withFan(fan -> fan.onTotals(totals));
+    }
+
+    @Override
+    public void onHandLowered() {
+        withFan(Fan::onHandLowered);
+    }
+
+    void withFan(Consumer<Fan> task) {
+        if (phone != null && phone.fan != null) {
+            task.accept(phone.fan);
         }
     }
 
@@ -193,6 +246,9 @@ final class Visit implements ListenerEvents {
                 tally.moved(ear.who(), nowNs, false);
             }
             ear.onSeated(now.server(), now.cell(), nowNs);
+            if (phone != null && phone.messages != null) {
+                phone.messages.onSeated(now.cell());
+            }
         }
         if (subject != null) {
             subject.onAcknowledged();
@@ -213,6 +269,9 @@ final class Visit implements ListenerEvents {
             return;
         }
         long nowNs = stage.nowNs();
+        if (!reconnecting && phone != null) {
+            phone.onListening(nowNs);
+        }
         boolean refusal = cause == Cause.OVERLOADED || cause == Cause.UNAVAILABLE;
         if (refusal || state == ListenerState.ENDED) {
             checkAnswered(nowNs);
@@ -324,6 +383,13 @@ final class Visit implements ListenerEvents {
         final Device device;
         final Playout playout = new Playout();
         final App app;
+        /** Each is null if its room has no use for it, and once it is no longer judged. */
+        @Nullable
+        MessageCheck messages;
+
+        @Nullable
+        Fan fan;
+
         private long addressLeftNs;
         private boolean counted;
 
@@ -338,8 +404,13 @@ final class Visit implements ListenerEvents {
             if (place.client == Client.WHEP) {
                 device.stampArrivals();
             }
+            messages = wantsMessages() ? new MessageCheck(stage.programme, tally, room, ear, stage.nowNs()) : null;
             String token = place.token(participant, room);
             app = App.of(place, device, this, token, options, Visit.this);
+            boolean signals = wantsReactions() || room.group().signals().hands().share() > 0;
+            if (signals && app.machine() instanceof ListenerMachine sdk) {
+                fan = new Fan(place, room, participant, ear, device, sdk);
+            }
             device.run(app.machine());
         }
 
@@ -348,7 +419,28 @@ final class Visit implements ListenerEvents {
             device.changeAddress();
         }
 
+        void onListening(long nowNs) {
+            if (messages != null) {
+                messages.onListening(nowNs);
+            }
+            if (fan != null) {
+                fan.onListening(nowNs);
+            }
+        }
+
+        void stopJudging() {
+            if (messages != null) {
+                messages.close(stage.nowNs());
+                messages = null;
+            }
+            if (fan != null) {
+                fan.close();
+                fan = null;
+            }
+        }
+
         void close(boolean goodbye) {
+            stopJudging();
             addressLeftNs = stage.nowNs();
             app.quit().accept(goodbye);
             device.close();
@@ -392,6 +484,12 @@ final class Visit implements ListenerEvents {
         public void onStall(long fromNs, long untilNs) {
             troubled = true;
             tellAudit();
+            if (messages != null) {
+                messages.onStall(stage.fromRig(fromNs), stage.fromRig(untilNs));
+            }
+            if (fan != null) {
+                fan.onStall(stage.fromRig(fromNs), stage.fromRig(untilNs));
+            }
             ear.link().onStall(stage.fromRig(fromNs), stage.fromRig(untilNs));
         }
 

@@ -114,6 +114,11 @@ public final class Ear {
         return who;
     }
 
+    /** Of the last frame of speech. */
+    public long lastCaptureNs() {
+        return script.captureNs(lastSlot);
+    }
+
     public boolean hasHeard() {
         return lastSlot >= 0;
     }

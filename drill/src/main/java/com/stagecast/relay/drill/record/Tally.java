@@ -33,6 +33,12 @@ public final class Tally {
     /** The worst values in each fault, by its place in the scenario. */
     public final SortedMap<Integer, Tally> byFault = new TreeMap<>();
 
+    public final MessageTally messages = new MessageTally();
+    /** In the order of {@link ReactionCheck#NAMES}. */
+    public final SortedMap<Integer, List<ReactionTally>> reactionsByRoom = new TreeMap<>();
+
+    public final HandTally hands = new HandTally();
+
     public final Waits waits = new Waits();
 
     /** The ages of frames that were played in time but close to the limit, where the hosts' clock error matters. */
@@ -168,6 +174,13 @@ public final class Tally {
         other.cells.forEach((name, cell) -> cell(name).add(cell));
         other.clients.forEach((client, tally) -> client(client).add(tally));
         mainRooms.add(other.mainRooms);
+        messages.add(other.messages);
+        other.reactionsByRoom.forEach((room, byName) -> {
+            for (int name = 0; name < byName.size(); name++) {
+                reactions(room).get(name).add(byName.get(name));
+            }
+        });
+        hands.add(other.hands);
         other.reignsByRoom.forEach((room, reigns) -> reigns(room).add(reigns));
         other.byFault.forEach((fault, tally) -> ofFault(fault).add(tally));
         other.waits.all().forEach(waits::add);
@@ -202,6 +215,12 @@ public final class Tally {
 
     Tally ofFault(int fault) {
         return byFault.computeIfAbsent(fault, _ -> new Tally());
+    }
+
+    List<ReactionTally> reactions(int room) {
+        return reactionsByRoom.computeIfAbsent(
+                room,
+                _ -> ReactionCheck.NAMES.stream().map(_ -> new ReactionTally()).toList());
     }
 
     Reigns reigns(int room) {

@@ -48,6 +48,15 @@ public interface Admin {
 
     void setStage(String requestId, String room, List<String> voices, Consumer<Answer<Room>> done);
 
+    /** Makes one attempt, so that a refusal for the room's rate shows. The value is the message's number. */
+    void sendMessage(
+            String requestId, String room, String topic, byte[] data, boolean retain, Consumer<Answer<Long>> done);
+
+    /** The participants on all pages. The answer is unknown if a cell was silent. */
+    void listHands(String room, Consumer<Answer<List<String>>> done);
+
+    void lowerHand(String requestId, String room, String participant, Consumer<Answer<Boolean>> done);
+
     /** A linearizable read. */
     void readRoom(String room, Consumer<Answer<Room>> done);
 

@@ -10,6 +10,7 @@ import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.drill.fault.Timer;
 import com.stagecast.relay.protocol.wire.Timing;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Backend implements Admin {
     private static final long RETRY_FOR_NS = 4 * Timing.SECOND;
     private static final long RETRY_AFTER_NS = 50 * Timing.MS;
+
+    private static final int HANDS_A_PAGE = 100;
 
     private final Operations operations;
     private final Timer timer;
@@ -62,6 +65,43 @@ public final class Backend implements Admin {
                 new Write.SetStage(room, voices.stream().map(StageVoice::new).toList()),
                 Backend::room,
                 done);
+    }
+
+    @Override
+    public void sendMessage(
+            String requestId, String room, String topic, byte[] data, boolean retain, Consumer<Answer<Long>> done) {
+        attempt(
+                requestId,
+                new Write.SendMessage(room, topic, "", data, 0, retain),
+                Write.Sent::number,
+                done,
+                timer.nowNs());
+    }
+
+    @Override
+    public void listHands(String room, Consumer<Answer<List<String>>> done) {
+        listHands(room, "", new ArrayList<>(), done);
+    }
+
+    private void listHands(String room, String after, List<String> listed, Consumer<Answer<List<String>>> done) {
+        call("", new Read.ListHands(room, after, HANDS_A_PAGE), page -> page, (Answer<Read.HandPage> answer) -> {
+            Read.HandPage page = answer instanceof Answer.Done<Read.HandPage> ok ? ok.value() : null;
+            if (page == null || !page.silentCells().isEmpty()) {
+                done.accept(new Answer.Unknown<>());
+                return;
+            }
+            page.hands().forEach(hand -> listed.add(hand.participant()));
+            if (page.next().isEmpty()) {
+                done.accept(new Answer.Done<>(listed));
+            } else {
+                listHands(room, page.next(), listed, done);
+            }
+        });
+    }
+
+    @Override
+    public void lowerHand(String requestId, String room, String participant, Consumer<Answer<Boolean>> done) {
+        call(requestId, new Write.LowerHands(room, participant), _ -> true, done);
     }
 
     @Override
@@ -121,7 +161,7 @@ public final class Backend implements Admin {
                         case com.stagecast.relay.control.ops.Answer.Failed<A> failed -> {
                             if (failed.problem() == Problem.NOT_FOUND && request instanceof Read) {
                                 done.accept(new Answer.Done<>(null));
-                            } else if (!failed.problem().isRetryable()) {
+                            } else if (!failed.problem().isRetryable() || failed.problem() == Problem.RATE_LIMITED) {
                                 done.accept(new Answer.Rejected<>(failed.problem() + ": " + failed.message()));
                             } else if (timer.nowNs() >= untilNs) {
                                 done.accept(new Answer.Unknown<>());

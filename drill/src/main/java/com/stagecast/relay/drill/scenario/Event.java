@@ -28,6 +28,9 @@ public record Event(long atNs, long overNs, long rejoinLimitNs, Action action) {
     /** A share of the listeners goes to other rooms. */
     public record Move(Rooms from, Rooms room, double share) implements Action {}
 
+    /** A share of the listeners reacts, once each. */
+    public record React(Rooms room, double share) implements Action {}
+
     /** A new cell starts, and must serve listeners within a time, unless that is 0. */
     public record AddCell(long servingWithinNs) implements Action {}
 
@@ -42,6 +45,7 @@ public record Event(long atNs, long overNs, long rejoinLimitNs, Action action) {
         ARRIVE,
         LEAVE,
         MOVE,
+        REACT,
         ADD_CELL,
         THROTTLE
     }
@@ -70,6 +74,7 @@ public record Event(long atNs, long overNs, long rejoinLimitNs, Action action) {
             }
             case LEAVE -> new Leave(rooms(in, "room", groups), in.number("share", 1, 1), in.share("without_goodbye"));
             case MOVE -> new Move(rooms(in, "from", groups), rooms(in, "room", groups), in.number("share", 1, 1));
+            case REACT -> new React(rooms(in, "room", groups), in.number("share", 1, 1));
             case ADD_CELL -> new AddCell(in.secondsAsNs("serving_within_s"));
             case THROTTLE -> {
                 in.require("over_s", "mbit_s", "queue_ms");

@@ -17,6 +17,10 @@ public enum Key {
     PLAYED_LATE,
     FENCED_FRAMES,
     TWO_HOLDERS,
+    MESSAGES_MISREPORTED,
+    WRONG_RETAINED,
+    WRONG_TOTALS,
+    WRONG_HANDS,
     HALF_JOINS,
     GAP_MS,
     ORDINARY_GAP_MS,
@@ -42,6 +46,12 @@ public enum Key {
     HANDOFF_P99_MS,
     HANDOFF_GAP_MS,
     CONTROL_P99_MS,
+
+    MESSAGES_MISSED,
+    MESSAGE_LATENCY_P99_MS,
+    CAPTION_ERROR_MS,
+    RETAINED_WAIT_MS,
+    DELIVERED_REACTIONS,
     DELIVERED_OF_LINK_ALLOWS,
     DELIVERED_UNDER_OVERLOAD,
     DELIVERED_IN_DIPS,
@@ -80,6 +90,7 @@ public enum Key {
                 || this == SETTLED_FRAMES_LOST
                 || this == JOINS_WHILE_THROTTLED
                 || this == JOINS_REFUSED
+                || this == MESSAGES_MISSED
                 || this == SEATED_EVICTED
                 || this == BYSTANDERS_MOVED;
     }

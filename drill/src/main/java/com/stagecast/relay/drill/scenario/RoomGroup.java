@@ -29,7 +29,9 @@ public record RoomGroup(
         Draw roomLifeS,
         double sameNameRace,
         Talk talk,
-        Turns turns) {
+        Turns turns,
+        Messaging messages,
+        Signals signals) {
     private static final String HOME = "home:";
 
     static RoomGroup read(Table in, Scale scale, Map<String, Talk> talks) {
@@ -51,7 +53,9 @@ public record RoomGroup(
                 Draw.read(in, "room_life_s", Draw.ZERO, 0.5, Table.MAX),
                 in.share("same_name_race"),
                 in.has("talk") ? Scenario.named(in, "talk", in.text("talk", ""), "talk", talks) : Talk.STEADY,
-                Turns.read(in));
+                Turns.read(in),
+                in.table("messages", Messaging::read),
+                Signals.read(in));
     }
 
     /** The peak of each room, largest first. They add up to {@code listeners}. */

@@ -84,6 +84,14 @@ public record Scenario(
                         .sum();
     }
 
+    /** Whether the listeners of a group ever react. They then also ask for the totals. */
+    public boolean hasReactions(RoomGroup group) {
+        return group.signals().reactEveryS().max() > 0
+                || events.stream()
+                        .anyMatch(event -> event.action() instanceof Event.React react
+                                && rooms.get(react.room().group()).id().equals(group.id()));
+    }
+
     public Seeds seeds() {
         return new Seeds(seed);
     }

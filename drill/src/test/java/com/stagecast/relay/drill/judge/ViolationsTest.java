@@ -169,7 +169,7 @@ class ViolationsTest {
         return run.judge();
     }
 
-    private static void assertOnly(Report report, Key planted, double count) {
+    static void assertOnly(Report report, Key planted, double count) {
         assertThat(report.verdict()).isEqualTo(Verdict.FAILED);
         for (Key key : Key.values()) {
             if (key.isViolation()) {

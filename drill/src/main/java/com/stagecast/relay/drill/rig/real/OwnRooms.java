@@ -83,6 +83,22 @@ final class OwnRooms implements Admin {
     }
 
     @Override
+    public void sendMessage(
+            String requestId, String room, String topic, byte[] data, boolean retain, Consumer<Answer<Long>> done) {
+        admin.sendMessage(prefix + requestId, nameOf(room), topic, data, retain, done);
+    }
+
+    @Override
+    public void listHands(String room, Consumer<Answer<List<String>>> done) {
+        admin.listHands(nameOf(room), done);
+    }
+
+    @Override
+    public void lowerHand(String requestId, String room, String participant, Consumer<Answer<Boolean>> done) {
+        admin.lowerHand(prefix + requestId, nameOf(room), participant, done);
+    }
+
+    @Override
     public void readRoom(String room, Consumer<Answer<Room>> done) {
         admin.readRoom(nameOf(room), done);
     }

@@ -1,0 +1,34 @@
+package com.stagecast.relay.drill.record;
+
+import com.stagecast.relay.drill.record.MessageStamp.Author;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one client got of a room's messages. Its times are rounded in the relay's favour, so that many stays are equal.
+ *
+ * @param fromNs when it first listened
+ * @param stalls when its own link or device held it back
+ * @param missed how many it was told that it had missed, by {@link Author#term}
+ */
+public record Stay(
+        int room,
+        long startedNs,
+        long fromNs,
+        long toNs,
+        List<String> cells,
+        List<Reigns.Span> stalls,
+        List<Run> runs,
+        Map<String, Long> missed) {
+
+    /** Messages with serials in a row. */
+    public record Run(Author author, int first, int last) {
+        public boolean has(Author sender, int serial) {
+            return serial >= first && serial <= last && author.equals(sender);
+        }
+    }
+
+    public boolean wasStalled(long sinceNs, long untilNs) {
+        return stalls.stream().anyMatch(stall -> stall.fromNs() <= untilNs && stall.toNs() >= sinceNs);
+    }
+}
