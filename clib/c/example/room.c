@@ -12,16 +12,24 @@
 #define MS INT64_C(1000000)
 
 static const char usage[] =
-    "Usage: stagecast-room [-f] [-s SECONDS] [-a CA.pem] play|speak RELAY_URL TOKEN\n"
+    "Usage: stagecast-room [-f] [-m] [-d SECONDS] [-s SECONDS] [-a CA.pem] play|speak RELAY_URL TOKEN\n"
     "  play   writes 48 kHz stereo, 16-bit little-endian, to standard output\n"
     "  speak  reads 48 kHz mono, 16-bit little-endian, from standard input\n"
     "  -f     also prints 'frame GRANT SEQUENCE CAPTURE_NS HEARD_NS BYTES' for each frame, on CLOCK_MONOTONIC\n"
+    "  -m     play prints the room's messages, and speak sends the seconds that it has spoken, once a second\n"
+    "  -d     plays this much later\n"
     "  -s     stops after this long\n"
     "  -a     trusts these authorities for HTTPS, in place of the system's\n"
     "SIGUSR1 tells it that the network has changed.\n";
 
 static atomic_bool stopped, turned_away, network_changed;
-static bool prints_frames;
+static bool prints_frames, has_messages;
+
+/* A message may hold any bytes, and a terminal obeys some of them. */
+static void print_safely(const void *text, size_t length, char end) {
+    for (const uint8_t *at = text; length--; at++) fprintf(stderr, *at < ' ' || *at > '~' ? "\\x%02x" : "%c", *at);
+    fputc(end, stderr);
+}
 
 static void on_event(void *context, const stagecast_event *event) {
     (void) context;
@@ -40,6 +48,16 @@ static void on_event(void *context, const stagecast_event *event) {
     case STAGECAST_EVENT_FLOOR: fprintf(stderr, "floor %" PRId64 "\n", event->grant); break;
     case STAGECAST_EVENT_LANES: fprintf(stderr, "lanes %" PRId32 "\n", event->lanes); break;
     case STAGECAST_EVENT_WARNING: fprintf(stderr, "warning %s\n", event->text); break;
+    case STAGECAST_EVENT_MESSAGE:
+        fputs("message ", stderr);
+        print_safely(event->message.topic, strlen(event->message.topic), ' ');
+        print_safely(event->message.data, event->message.data_bytes, '\n');
+        break;
+    case STAGECAST_EVENT_MESSAGES_MISSED: fprintf(stderr, "missed %" PRId64 "\n", event->count); break;
+    case STAGECAST_EVENT_LISTENER_COUNT: fprintf(stderr, "listeners %" PRId64 "\n", event->count); break;
+    case STAGECAST_EVENT_SEND_RESULT:
+        fprintf(stderr, "sent %" PRId64 " %s\n", event->tag, stagecast_send_result_name(event->result));
+        break;
     default: break;
     }
 }
@@ -56,6 +74,12 @@ static bool speak_block(stagecast_client *speaker) {
     return fread(sound, sizeof sound, 1, stdin) == 1 && stagecast_write(speaker, sound);
 }
 
+static void send_seconds(stagecast_client *speaker, int64_t seconds) {
+    char text[24];
+    int length = snprintf(text, sizeof text, "%" PRId64, seconds);
+    stagecast_send_message(speaker, "seconds", text, (size_t) length, stagecast_now_ns(), false, seconds);
+}
+
 /* An app's sound device sets the pace. Here the clock stands in for one. */
 static void run(stagecast_client *client, bool speaks, double seconds) {
     int64_t begun_ns = stagecast_now_ns();
@@ -64,20 +88,24 @@ static void run(stagecast_client *client, bool speaks, double seconds) {
         if (wait_ns > 0) nanosleep(&(struct timespec){.tv_nsec = wait_ns}, NULL);
         if (atomic_exchange(&network_changed, false)) stagecast_network_changed(client);
         if (!(speaks ? speak_block(client) : play_block(client))) break;
+        if (speaks && has_messages && at_ns % (1000 * MS) == 0) send_seconds(client, at_ns / (1000 * MS));
     }
 }
 
 int main(int count, char **words) {
     stagecast_options options = {.on_event = on_event};
-    double seconds = 1e9;
+    double seconds = 1e9, delay = 0;
     int option;
-    while ((option = getopt(count, words, "fs:a:")) != -1 && option != '?') {
+    while ((option = getopt(count, words, "fmd:s:a:")) != -1 && option != '?') {
         if (option == 'f') prints_frames = true;
+        if (option == 'm') has_messages = true;
+        if (option == 'd') delay = atof(optarg);
         if (option == 's') seconds = atof(optarg);
         if (option == 'a') options.authority_file = optarg;
     }
     words += optind;
-    if (option == '?' || seconds <= 0 || count - optind != 3 || (strcmp(*words, "play") && strcmp(*words, "speak"))) {
+    if (option == '?' || seconds <= 0 || !(delay >= 0 && delay <= 60) || count - optind != 3 ||
+        (strcmp(*words, "play") && strcmp(*words, "speak"))) {
         fputs(usage, stderr);
         return 2;
     }
@@ -91,6 +119,10 @@ int main(int count, char **words) {
     options.role = strcmp(*words, "speak") ? STAGECAST_PLAYER : STAGECAST_SPEAKER;
     options.relay_url = words[1];
     stagecast_client *client = stagecast_open(&options);
+    if (client && options.role == STAGECAST_PLAYER) {
+        stagecast_want(client, has_messages ? STAGECAST_WANT_MESSAGES | STAGECAST_WANT_LISTENER_COUNT : 0);
+        stagecast_set_delay(client, (int32_t) (delay * 1000));
+    }
     if (!client || !stagecast_join(client, words[2], NULL)) {
         fprintf(stderr, "stagecast-room: %s\n", stagecast_error());
         stagecast_close(client);

@@ -18,6 +18,7 @@ extern "C" {
 #define STAGECAST_SAMPLE_RATE 48000
 #define STAGECAST_READ_VALUES 960  /* 10 ms of stereo, left first */
 #define STAGECAST_WRITE_VALUES 960 /* 20 ms of mono */
+#define STAGECAST_NO_CAPTURE INT64_MIN
 
 typedef struct stagecast_client stagecast_client;
 
@@ -63,6 +64,21 @@ typedef enum {
 /* What a cued hand-off will do to a speaker. NONE follows when it is over or withdrawn. */
 typedef enum { STAGECAST_CUE_NONE, STAGECAST_CUE_GAINS_FLOOR, STAGECAST_CUE_LOSES_FLOOR } stagecast_cue;
 
+/* What a listener or player may ask for besides sound. */
+enum { STAGECAST_WANT_MESSAGES = 1, STAGECAST_WANT_LISTENER_COUNT = 2, STAGECAST_WANT_REACTIONS = 4 };
+
+/* What became of a speaker's message. docs/messages.md says what each means. */
+typedef enum {
+    STAGECAST_SEND_ACCEPTED,
+    STAGECAST_SEND_NO_FLOOR,
+    STAGECAST_SEND_TOO_FAST,
+    STAGECAST_SEND_TOO_LARGE,
+    STAGECAST_SEND_BAD_TOPIC,
+    STAGECAST_SEND_BAD_TIME,
+    STAGECAST_SEND_UNSUPPORTED,
+    STAGECAST_SEND_UNCONFIRMED
+} stagecast_send_result;
+
 /* Each comment names the fields that the event fills. The others are 0. */
 typedef enum {
     STAGECAST_EVENT_STATE,         /* state, cause. A speaker has only STAGECAST_JOINING and STAGECAST_ENDED */
@@ -75,7 +91,15 @@ typedef enum {
     STAGECAST_EVENT_FLOOR,         /* grant: under which a speaker now holds the floor, or 0 */
     STAGECAST_EVENT_LANES,         /* lanes: how many brokers a speaker reaches. One is enough */
     STAGECAST_EVENT_WARNING,       /* text: for your log */
-    STAGECAST_EVENT_CUE            /* cue; cue_ns: when it is due, on stagecast_now_ns, for a countdown */
+    STAGECAST_EVENT_CUE,           /* cue; cue_ns: when it is due, on stagecast_now_ns, for a countdown */
+
+    /* These come only after stagecast_want, stagecast_send_message or stagecast_set_hand. */
+    STAGECAST_EVENT_MESSAGE,         /* message; grant and text: its speaker's, or 0 and empty for the backend */
+    STAGECAST_EVENT_MESSAGES_MISSED, /* count: so many were lost here in their sender's order; grant, text: as above */
+    STAGECAST_EVENT_SEND_RESULT,     /* result; tag: as given to stagecast_send_message */
+    STAGECAST_EVENT_LISTENER_COUNT,  /* count */
+    STAGECAST_EVENT_REACTION,        /* text: its name; count: the room's running total. One comes for each name */
+    STAGECAST_EVENT_HAND_LOWERED     /* by the backend, or after a minute without a seat */
 } stagecast_event_kind;
 
 /* One Opus packet. Frames come in rising order of grant and sequence, and never after they expire. */
@@ -91,6 +115,18 @@ typedef struct {
     size_t packet_bytes;
 } stagecast_frame;
 
+/* A listener gets it as it arrives. A player gets it once stagecast_read has given the sound of its capture time. */
+typedef struct {
+    const char *topic;
+    const uint8_t *data; /* a zero follows it, so text may be used as it is */
+    size_t data_bytes;
+    int64_t number;     /* in its sender's order */
+    int64_t sent_ns;    /* on stagecast_now_ns */
+    int64_t capture_ns; /* on stagecast_now_ns, or STAGECAST_NO_CAPTURE */
+    int64_t expires_ns; /* from then on its speaker may have lost the floor, or INT64_MAX */
+    bool retained;
+} stagecast_message;
+
 /* It and its pointers are valid until the handler returns. */
 typedef struct {
     stagecast_event_kind kind;
@@ -103,6 +139,10 @@ typedef struct {
     stagecast_frame frame;
     stagecast_cue cue;
     int64_t cue_ns;
+    stagecast_message message;
+    int64_t count;
+    stagecast_send_result result;
+    int64_t tag;
 } stagecast_event;
 
 typedef struct {
@@ -147,9 +187,34 @@ bool stagecast_read(stagecast_client *player, int16_t sound[STAGECAST_READ_VALUE
 
 bool stagecast_get_stats(stagecast_client *player, stagecast_stats *stats);
 
+/* Asks for these STAGECAST_WANT_ bits, from the next stagecast_join on. */
+bool stagecast_want(stagecast_client *client, unsigned bits);
+
 /*
- * Encodes and sends a speaker's next 20 ms. Without the floor they are dropped. capture_ns is when their last sample was
- * captured, on stagecast_now_ns: take it from the device's timestamp. Their 400 ms count from then.
+ * Plays the sound, the messages and the events that go with them up to 60,000 ms later. Raising it pauses for the
+ * difference, and lowering it skips that much sound but no message. It holds for later rooms too. Frames stay live.
+ */
+bool stagecast_set_delay(stagecast_client *player, int32_t delay_ms);
+
+/* How long after stagecast_read its sound is heard, up to a second. Timed messages wait for that too. */
+bool stagecast_set_output_latency(stagecast_client *player, int32_t latency_ms);
+
+/* Adds to the room's total of one of its reactions. */
+bool stagecast_react(stagecast_client *client, const char *name, int32_t count);
+
+/* Call it after stagecast_join. The next join or leave takes the hand down. */
+bool stagecast_set_hand(stagecast_client *client, bool raised);
+
+/*
+ * Sends a message to the room. capture_ns is the moment of the sound that it goes with, or STAGECAST_NO_CAPTURE. If it
+ * returns true, one STAGECAST_EVENT_SEND_RESULT with this tag follows.
+ */
+bool stagecast_send_message(stagecast_client *speaker, const char *topic, const void *data, size_t data_bytes,
+                            int64_t capture_ns, bool retain, int64_t tag);
+
+/*
+ * Encodes and sends a speaker's next 20 ms. Without the floor they are dropped. capture_ns is when their last sample
+ * was captured, on stagecast_now_ns: take it from the device's timestamp. Their 400 ms count from then.
  */
 bool stagecast_write_at(stagecast_client *speaker, const int16_t sound[STAGECAST_WRITE_VALUES], int64_t capture_ns);
 
@@ -174,6 +239,7 @@ int64_t stagecast_now_ns(void);
 
 const char *stagecast_state_name(stagecast_state state);
 const char *stagecast_cause_name(stagecast_cause cause);
+const char *stagecast_send_result_name(stagecast_send_result result);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

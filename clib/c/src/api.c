@@ -24,13 +24,20 @@ static bool ask(stagecast_client *client, sc_request request) {
     return done;
 }
 
+static bool has_role(stagecast_role role, const stagecast_client *client) {
+    return !client || client->role == role ||
+           sc_fail("this needs a client opened as STAGECAST_%s", role == STAGECAST_PLAYER ? "PLAYER" : "SPEAKER");
+}
+
+static bool listens(const stagecast_client *client) {
+    return !client || client->role != STAGECAST_SPEAKER ||
+           sc_fail("this needs a client opened as STAGECAST_PLAYER or STAGECAST_LISTENER");
+}
+
 static bool ask_as(stagecast_role role, stagecast_client *client, sc_request request) {
     if (!request.bytes && !request.answer) return sc_fail("the buffer is NULL");
     if (request.answer) memset(request.answer, 0, request.answer_room);
-    if (client && client->role != role) {
-        return sc_fail("this needs a client opened as STAGECAST_%s", role == STAGECAST_PLAYER ? "PLAYER" : "SPEAKER");
-    }
-    return ask(client, request);
+    return has_role(role, client) && ask(client, request);
 }
 
 static void destroy(stagecast_client *client) {
@@ -127,6 +134,47 @@ bool stagecast_get_stats(stagecast_client *player, stagecast_stats *stats) {
     return ask_as(STAGECAST_PLAYER, player, request);
 }
 
+bool stagecast_want(stagecast_client *client, unsigned bits) {
+    return listens(client) && ask(client, (sc_request){.call = SC_CALL_WANT, .numbers = {bits}});
+}
+
+bool stagecast_set_delay(stagecast_client *player, int32_t delay_ms) {
+    sc_request request = {.call = SC_CALL_SET_DELAY, .numbers = {delay_ms * SC_MS}};
+    return has_role(STAGECAST_PLAYER, player) && ask(player, request);
+}
+
+bool stagecast_set_output_latency(stagecast_client *player, int32_t latency_ms) {
+    sc_request request = {.call = SC_CALL_SET_OUTPUT_LATENCY, .numbers = {latency_ms * SC_MS}};
+    return has_role(STAGECAST_PLAYER, player) && ask(player, request);
+}
+
+bool stagecast_react(stagecast_client *client, const char *name, int32_t count) {
+    if (!name) return sc_fail("the name is NULL");
+    sc_request request = {.call = SC_CALL_REACT, .numbers = {count}, .bytes = name, .length = strlen(name)};
+    return listens(client) && ask(client, request);
+}
+
+bool stagecast_set_hand(stagecast_client *client, bool raised) {
+    return listens(client) && ask(client, (sc_request){.call = SC_CALL_SET_HAND, .numbers = {raised}});
+}
+
+bool stagecast_send_message(stagecast_client *speaker, const char *topic, const void *data, size_t data_bytes,
+                            int64_t capture_ns, bool retain, int64_t tag) {
+    if (!topic || (!data && data_bytes)) return sc_fail("the topic or the data is NULL");
+    if (data_bytes > LONGEST_ARGUMENT) return sc_fail("an argument is over %d bytes long", LONGEST_ARGUMENT);
+    size_t split = strlen(topic) + 1;
+    char *both = sc_allocate(split + data_bytes);
+    memcpy(both, topic, split);
+    if (data) memcpy(both + split, data, data_bytes);
+    sc_request request = {.call = SC_CALL_SEND_MESSAGE,
+                          .numbers = {tag, capture_ns, retain},
+                          .bytes = both,
+                          .length = split + data_bytes};
+    bool done = ask_as(STAGECAST_SPEAKER, speaker, request);
+    free(both);
+    return done;
+}
+
 bool stagecast_write_at(stagecast_client *speaker, const int16_t sound[STAGECAST_WRITE_VALUES], int64_t capture_ns) {
     sc_request request = {.call = SC_CALL_WRITE_AT,
                           .numbers = {capture_ns},
@@ -172,4 +220,9 @@ const char *stagecast_state_name(stagecast_state state) {
 const char *stagecast_cause_name(stagecast_cause cause) {
     static const char *const names[] = SC_CAUSE_NAMES;
     return (size_t) cause < sizeof names / sizeof *names ? names[cause] : "?";
+}
+
+const char *stagecast_send_result_name(stagecast_send_result result) {
+    static const char *const names[] = SC_SEND_RESULT_NAMES;
+    return (size_t) result < sizeof names / sizeof *names ? names[result] : "?";
 }

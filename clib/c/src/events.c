@@ -43,6 +43,29 @@ void sc_queue_event(stagecast_client *client, const int64_t *numbers, const void
         event->cue = (stagecast_cue) numbers[1];
         event->cue_ns = numbers[2];
         break;
+    case STAGECAST_EVENT_MESSAGE: {
+        size_t topic_at = (size_t) numbers[6] + 1, data_at = topic_at + (size_t) numbers[7] / 2 + 1;
+        event->grant = numbers[1];
+        event->message = (stagecast_message){.topic = queued->bytes + topic_at,
+                                             .data = (const uint8_t *) queued->bytes + data_at,
+                                             .data_bytes = length - data_at,
+                                             .number = numbers[2],
+                                             .sent_ns = numbers[3],
+                                             .capture_ns = numbers[4],
+                                             .expires_ns = numbers[5],
+                                             .retained = numbers[7] % 2};
+        break;
+    }
+    case STAGECAST_EVENT_MESSAGES_MISSED:
+        event->grant = numbers[1];
+        event->count = numbers[2];
+        break;
+    case STAGECAST_EVENT_SEND_RESULT:
+        event->result = (stagecast_send_result) numbers[1];
+        event->tag = numbers[2];
+        break;
+    case STAGECAST_EVENT_LISTENER_COUNT:
+    case STAGECAST_EVENT_REACTION: event->count = numbers[1]; break;
     case STAGECAST_EVENT_PRESENCE: event->presence = (stagecast_presence) numbers[1]; break;
     case STAGECAST_EVENT_LANES: event->lanes = (int32_t) numbers[1]; break;
     default: event->grant = numbers[1];
@@ -51,11 +74,20 @@ void sc_queue_event(stagecast_client *client, const int64_t *numbers, const void
     client->last_event = queued;
 }
 
-/* Only the wall clock goes on while the device sleeps. The margin is that of the listener's own last check. */
-static bool has_expired(const sc_queued *queued) {
-    if (queued->event.kind != STAGECAST_EVENT_FRAME) return false;
-    int64_t last_ns = queued->event.frame.expires_ns - SC_HAND_OVER_NS;
+/* Only the wall clock goes on while the device sleeps. */
+static bool is_past(const sc_queued *queued, int64_t last_ns) {
     return stagecast_now_ns() >= last_ns || queued->queued_ns + (sc_wall_ns() - queued->queued_wall_ns) >= last_ns;
+}
+
+/* A frame's margin is that of the listener's own last check. */
+static void deliver(stagecast_client *client, sc_queued *queued) {
+    stagecast_event *event = &queued->event;
+    if (event->kind == STAGECAST_EVENT_FRAME && is_past(queued, event->frame.expires_ns - SC_HAND_OVER_NS)) return;
+    if (event->kind == STAGECAST_EVENT_MESSAGE && is_past(queued, event->message.expires_ns)) {
+        *event = (stagecast_event){
+            .kind = STAGECAST_EVENT_MESSAGES_MISSED, .grant = event->grant, .text = event->text, .count = 1};
+    }
+    client->on_event(client->context, event);
 }
 
 void sc_deliver_events(stagecast_client *client) {
@@ -64,7 +96,7 @@ void sc_deliver_events(stagecast_client *client) {
         sc_queued *queued = client->first_event;
         client->first_event = queued->next;
         sc_unlock();
-        if (!has_expired(queued)) client->on_event(client->context, &queued->event);
+        deliver(client, queued);
         free(queued);
         sc_lock();
     }

@@ -50,6 +50,13 @@ final class Device {
             pass(queue!, buffer!, nil)
         }
         try check(AudioQueueStart(queue!, nil))
+        if !captures {
+            var latencyMs = Double(10 * Device.buffers)
+            #if os(iOS)
+                latencyMs += 1000 * AVAudioSession.sharedInstance().outputLatency
+            #endif
+            stagecast_set_output_latency(handle.client, Int32(latencyMs))
+        }
     }
 
     deinit {

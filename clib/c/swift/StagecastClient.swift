@@ -20,14 +20,16 @@ public final class StagecastClient {
     private var interruptions: NSObjectProtocol?
     private var resets: NSObjectProtocol?
     private var isInterrupted = false
+    private var isHandRaised = false
     private var renewed = Date.distantPast
 
     public init(
-        _ role: Role, relayURL: String, authorityFile: URL? = nil, resumption: String = "",
+        _ role: Role, relayURL: String, authorityFile: URL? = nil, resumption: String = "", wants: StagecastWants = [],
         tokens: @escaping Tokens, onEvent: @escaping (StagecastEvent) -> Void
     ) throws {
         let itsRole = role == .microphone ? STAGECAST_SPEAKER : STAGECAST_PLAYER
         handle = try Handle(role: itsRole, relayURL: relayURL, authorityFile: authorityFile)
+        if role == .player { stagecast_want(handle.client, wants.rawValue) }
         captures = role == .microphone
         self.tokens = tokens
         self.resumption = resumption
@@ -68,7 +70,31 @@ public final class StagecastClient {
     /// The present room goes on until the first new token has come.
     public func changeRoom(tokens: @escaping Tokens) {
         self.tokens = tokens
+        isHandRaised = false
         if device != nil { join() }
+    }
+
+    /// Plays the sound and the messages up to 60,000 ms later. It may be changed while playing.
+    public func setDelay(ms: Int32) throws {
+        if !stagecast_set_delay(handle.client, ms) { throw StagecastError.last }
+    }
+
+    public func react(_ name: String, count: Int32 = 1) throws {
+        if !stagecast_react(handle.client, name, count) { throw StagecastError.last }
+    }
+
+    /// The hand is down while the client is suspended, and after a change of room.
+    public func setHand(raised: Bool) {
+        isHandRaised = raised
+        stagecast_set_hand(handle.client, raised)
+    }
+
+    /// For a microphone. A `sendResult` with this tag follows.
+    public func sendMessage(topic: String, data: Data, captureNs: Int64? = nil, retain: Bool = false, tag: Int64 = 0) throws {
+        let isTaken = data.withUnsafeBytes {
+            stagecast_send_message(handle.client, topic, $0.baseAddress, $0.count, captureNs ?? Int64.min, retain, tag)
+        }
+        if !isTaken { throw StagecastError.last }
     }
 
     private func join(renews: Bool = false) {
@@ -93,10 +119,12 @@ public final class StagecastClient {
     private func join(with token: String) {
         fetch = nil
         if !stagecast_join(handle.client, token, resumption) { fail(StagecastError.last) }
+        if isHandRaised { stagecast_set_hand(handle.client, true) }
         resumption = "" // the library keeps a newer one
     }
 
     private func take(_ event: StagecastEvent) {
+        if case .handLowered = event { isHandRaised = false }
         if case .state(let state, let cause) = event, state == STAGECAST_ENDED, cause != STAGECAST_CAUSE_LEFT {
             if fetch != nil { return } // the next room's token is on its way
             let hadExpiredWhenGiven = abs(renewed.timeIntervalSinceNow) < 5

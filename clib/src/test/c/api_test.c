@@ -69,6 +69,18 @@ static void bad_arguments_are_refused_by_name(void) {
     CHECK(stagecast_write(speaker, sound));
     CHECK(stagecast_write_at(speaker, sound, stagecast_now_ns()) && stagecast_write_at(speaker, sound, INT64_MIN));
     REFUSED(stagecast_write_at(speaker, sound, INT64_MAX), "future");
+    REFUSED(stagecast_set_delay(player, 60001), "0 to 60 s");
+    REFUSED(stagecast_set_delay(player, INT32_MIN), "0 to 60 s");
+    REFUSED(stagecast_set_delay(speaker, 1), "STAGECAST_PLAYER");
+    REFUSED(stagecast_want(speaker, STAGECAST_WANT_MESSAGES), "STAGECAST_LISTENER");
+    REFUSED(stagecast_set_hand(speaker, true), "STAGECAST_LISTENER");
+    REFUSED(stagecast_send_message(player, "a", NULL, 0, 0, false, 0), "STAGECAST_SPEAKER");
+    REFUSED(stagecast_send_message(speaker, "a", NULL, 1, 0, false, 0), "NULL");
+    REFUSED(stagecast_send_message(speaker, "a", huge, SIZE_MAX, 0, false, 0), "65536");
+    CHECK(stagecast_set_delay(player, 60000) && stagecast_join(player, token, NULL));
+    REFUSED(stagecast_react(player, NULL, 1), "NULL");
+    REFUSED(stagecast_react(player, "clap", 0), "at least 1");
+    CHECK(stagecast_react(player, "clap", 1) && stagecast_set_hand(player, true));
     stagecast_close(player);
     stagecast_close(speaker);
     stagecast_close(NULL);
@@ -145,6 +157,55 @@ static void a_frame_that_expires_behind_a_slow_event_is_dropped(void) {
     sem_wait(&told);
     stagecast_close(shared);
     CHECK(events == 2);
+}
+
+static void check_a_result(void *context, const stagecast_event *event) {
+    if (event->kind != STAGECAST_EVENT_SEND_RESULT) return;
+    CHECK(event->result == event->tag);
+    sem_post(&told);
+}
+
+static void a_refused_message_gets_its_reason_and_tag(void) {
+    static char data[1025];
+    shared = open_as(STAGECAST_SPEAKER, check_a_result);
+    CHECK(stagecast_send_message(shared, "a", NULL, 0, STAGECAST_NO_CAPTURE, false, STAGECAST_SEND_NO_FLOOR));
+    CHECK(stagecast_join(shared, token, NULL));
+    CHECK(stagecast_send_message(shared, "a", data, 1024, stagecast_now_ns(), true, STAGECAST_SEND_NO_FLOOR));
+    CHECK(stagecast_send_message(shared, "a", data, 1025, STAGECAST_NO_CAPTURE, false, STAGECAST_SEND_TOO_LARGE));
+    CHECK(stagecast_send_message(shared, "\xff", data, 1, STAGECAST_NO_CAPTURE, false, STAGECAST_SEND_BAD_TOPIC));
+    CHECK(stagecast_send_message(shared, "a", data, 1, INT64_MAX, false, STAGECAST_SEND_BAD_TIME));
+    for (int i = 0; i < 5; i++) sem_wait(&told);
+    stagecast_close(shared);
+}
+
+static void check_a_message(void *context, const stagecast_event *event) {
+    if (event->kind == STAGECAST_EVENT_WARNING) sleep(1);
+    if (event->kind == STAGECAST_EVENT_MESSAGES_MISSED) events += (int) event->count * !strcmp(event->text, "ana");
+    if (event->kind != STAGECAST_EVENT_MESSAGE) return;
+    const stagecast_message *message = &event->message;
+    CHECK(message->number == 2 && !strcmp(event->text, "ana") && !strcmp(message->topic, "score") && message->retained);
+    CHECK(message->data_bytes == 3 && !memcmp(message->data,
+                                              "1\0"
+                                              "2",
+                                              4));
+    sem_post(&told);
+}
+
+static void a_message_that_is_fenced_behind_a_slow_event_is_missed(void) {
+    static const char bytes[] = "ana\0score\0"
+                                "1\0"
+                                "2";
+    int64_t soon_ns = stagecast_now_ns() + 400 * SC_MS;
+    shared = open_as(STAGECAST_LISTENER, check_a_message);
+    sc_lock();
+    sc_queue_event(shared, (int64_t[]){STAGECAST_EVENT_WARNING, 0}, "", 0);
+    sc_queue_event(shared, (int64_t[]){STAGECAST_EVENT_MESSAGE, 9, 1, 0, 0, soon_ns, 3, 11}, bytes, sizeof bytes - 1);
+    sc_queue_event(shared, (int64_t[]){STAGECAST_EVENT_MESSAGE, 9, 2, 0, 0, INT64_MAX, 3, 11}, bytes, sizeof bytes - 1);
+    sc_wake(shared);
+    sc_unlock();
+    sem_wait(&told);
+    stagecast_close(shared);
+    CHECK(events == 1);
 }
 
 static _Atomic int slept_s;
@@ -321,6 +382,8 @@ int main(int count, char **words) {
           RUN_IF_NAMED(a_frame_that_expires_behind_a_slow_event_is_dropped) ||
           RUN_IF_NAMED(a_frame_that_waited_through_a_sleep_is_dropped) ||
           RUN_IF_NAMED(a_frame_within_the_clocks_margin_is_dropped) ||
+          RUN_IF_NAMED(a_refused_message_gets_its_reason_and_tag) ||
+          RUN_IF_NAMED(a_message_that_is_fenced_behind_a_slow_event_is_missed) ||
           RUN_IF_NAMED(a_speakers_packets_carry_copies) ||
           RUN_IF_NAMED(a_full_heap_refuses_newcomers_until_some_have_left) ||
           RUN_IF_NAMED(a_process_that_used_openssl_first_may_exit_with_a_client_open) ||

@@ -9,8 +9,11 @@ import com.stagecast.relay.player.Microphone;
 import com.stagecast.relay.player.MicrophoneEvents;
 import com.stagecast.relay.player.TokenSource;
 import com.stagecast.relay.protocol.speak.Cue;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
+import java.util.function.Consumer;
 
 /** A {@link Microphone} on the phone's input for calls, which follows the phone's network. Call it on the main thread, where its events come too. */
 public final class PhoneMicrophone implements AutoCloseable {
@@ -42,6 +45,11 @@ public final class PhoneMicrophone implements AutoCloseable {
         microphone.setMuted(isMuted);
     }
 
+    /** As {@link Microphone#sendMessage}, with the result on the main thread. */
+    public void sendMessage(OutgoingMessage message, Consumer<SendResult> onResult) {
+        var unused = microphone.sendMessage(message).thenAccept(result -> tell(() -> onResult.accept(result)));
+    }
+
     /** Returns at once. Nothing that is captured afterwards is sent, and no event follows. */
     @Override
     public void close() {
@@ -51,6 +59,14 @@ public final class PhoneMicrophone implements AutoCloseable {
             network.stop();
             new Thread(microphone::close, "stagecast-close").start();
         }
+    }
+
+    private void tell(Runnable event) {
+        main.post(() -> {
+            if (!closed) {
+                event.run();
+            }
+        });
     }
 
     /** Called on the microphone's thread. */
@@ -102,14 +118,6 @@ public final class PhoneMicrophone implements AutoCloseable {
             tell(() -> {
                 close();
                 application.onEnded(reason);
-            });
-        }
-
-        private void tell(Runnable event) {
-            main.post(() -> {
-                if (!closed) {
-                    event.run();
-                }
             });
         }
     }

@@ -5,15 +5,23 @@ import android.os.Handler;
 import android.os.Looper;
 import android.util.Log;
 import com.stagecast.relay.android.PlayerStatus.Phase;
+import com.stagecast.relay.player.MessageEvents;
 import com.stagecast.relay.player.Player;
 import com.stagecast.relay.player.PlayerEvents;
 import com.stagecast.relay.player.TokenSource;
+import com.stagecast.relay.player.sound.RoomPlayback;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +35,7 @@ public final class PhonePlayer implements AutoCloseable {
     private final Handler main = new Handler(Looper.getMainLooper());
     private final String url;
     private final Consumer<PlayerStatus> onStatus;
+    private final MessageEvents messages;
     private final AudioFocus focus;
     private final Wakefulness wakefulness;
     private final SavedResumption resumption;
@@ -36,10 +45,19 @@ public final class PhonePlayer implements AutoCloseable {
     private PlayerStatus status = PlayerStatus.PAUSED;
     private volatile @Nullable Player player;
     private volatile double volume = 1;
+    private Duration delay = Duration.ZERO;
+    private boolean raisesHandAtStart;
 
     /** It starts paused. Throws {@link IllegalArgumentException} for a malformed URL. */
     public PhonePlayer(Context context, String url, TokenSource tokens, Consumer<PlayerStatus> onStatus) {
+        this(context, url, tokens, onStatus, new MessageEvents() {});
+    }
+
+    /** The same for an app that takes messages, reactions or the count of listeners, which come on the main thread. */
+    public PhonePlayer(
+            Context context, String url, TokenSource tokens, Consumer<PlayerStatus> onStatus, MessageEvents messages) {
         RelayUrl.parse(url);
+        this.messages = messages;
         this.url = url;
         this.tokens = tokens;
         this.onStatus = onStatus;
@@ -65,10 +83,34 @@ public final class PhonePlayer implements AutoCloseable {
     /** Moves to the room that these tokens name. A paused player stays paused. */
     public void changeRoom(TokenSource itsTokens) {
         tokens = itsTokens;
+        raisesHandAtStart = false;
         ifStarted(started -> started.changeRoom(itsTokens));
         if (isSounding()) {
             show(PlayerStatus.of(Phase.CONNECTING, Cause.NONE));
         }
+    }
+
+    /** See {@link Player#setDelay}. */
+    public void setDelay(Duration later) {
+        RoomPlayback.checkDelay(TimeUnit.MILLISECONDS.toNanos(later.toMillis()));
+        delay = later;
+        ifStarted(started -> started.setDelay(later));
+    }
+
+    /** See {@link Player#react}. */
+    public void react(String name, int count) {
+        ifStarted(started -> started.react(name, count));
+    }
+
+    /** See {@link Player#raiseHand}. */
+    public void raiseHand() {
+        raisesHandAtStart = true;
+        ifStarted(Player::raiseHand);
+    }
+
+    public void lowerHand() {
+        raisesHandAtStart = false;
+        ifStarted(Player::lowerHand);
     }
 
     public PlayerStatus status() {
@@ -107,7 +149,12 @@ public final class PhonePlayer implements AutoCloseable {
         wakefulness.hold();
         if (player == null) {
             ListenerOptions options = ListenerOptions.DEFAULT.restoring(resumption.read());
-            player = Player.start(url, tokens, options, () -> new TrackOutput(() -> volume), new Events());
+            Player started = Player.start(url, tokens, options, () -> new TrackOutput(() -> volume), new Events());
+            started.setDelay(delay);
+            if (raisesHandAtStart) {
+                started.raiseHand();
+            }
+            player = started;
         } else {
             ifStarted(Player::resume);
         }
@@ -149,8 +196,12 @@ public final class PhonePlayer implements AutoCloseable {
         }
     }
 
-    /** Called on the player's thread. */
+    /** Called on the player's thread, but for the messages. */
     private final class Events implements PlayerEvents {
+        private final boolean wantsMessages = messages.wantsMessages();
+        private final boolean wantsListenerCount = messages.wantsListenerCount();
+        private final boolean wantsReactions = messages.wantsReactions();
+
         @Override
         public void onState(ListenerState state, Cause cause) {
             if (state == ListenerState.ENDED) {
@@ -169,6 +220,55 @@ public final class PhonePlayer implements AutoCloseable {
         @Override
         public void onSpeakerNamed(String name) {
             whileSounding(() -> show(new PlayerStatus(status.phase(), status.cause(), status.speaker(), name)));
+        }
+
+        @Override
+        public Executor messageThread() {
+            return main::post;
+        }
+
+        @Override
+        public boolean wantsMessages() {
+            return wantsMessages;
+        }
+
+        @Override
+        public void onMessage(RoomMessage message) {
+            if (isSounding()) {
+                messages.onMessage(message);
+            }
+        }
+
+        @Override
+        public void onMessagesMissed(MessageSender sender, long count) {
+            if (isSounding()) {
+                messages.onMessagesMissed(sender, count);
+            }
+        }
+
+        @Override
+        public boolean wantsListenerCount() {
+            return wantsListenerCount;
+        }
+
+        @Override
+        public void onListenerCount(int listeners) {
+            whileSounding(() -> messages.onListenerCount(listeners));
+        }
+
+        @Override
+        public boolean wantsReactions() {
+            return wantsReactions;
+        }
+
+        @Override
+        public void onReactions(Map<String, Long> totals) {
+            whileSounding(() -> messages.onReactions(totals));
+        }
+
+        @Override
+        public void onHandLowered() {
+            whileSounding(messages::onHandLowered);
         }
 
         @Override

@@ -8,13 +8,18 @@ import android.content.Intent;
 import android.os.Binder;
 import android.os.IBinder;
 import com.stagecast.relay.android.PlayerStatus.Phase;
+import com.stagecast.relay.player.MessageEvents;
+import com.stagecast.relay.player.Player;
 import com.stagecast.relay.player.TokenSource;
+import com.stagecast.relay.player.sound.RoomPlayback;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.sdk.listen.Cause;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +38,7 @@ public abstract class RoomService extends Service {
     private PlayerStatus status = PlayerStatus.of(Phase.ENDED, Cause.NONE);
     private String room = "";
     private String title = "";
+    private Duration delay = Duration.ZERO;
 
     /** Android ends an app whose service stops while a start in the foreground is on its way, so each stop names the last start. */
     private int lastStartId;
@@ -59,6 +65,11 @@ public abstract class RoomService extends Service {
         return Appearance.DEFAULT;
     }
 
+    /** Takes the room's messages, reactions and count of listeners, on the main thread, also while no screen is bound. */
+    protected MessageEvents messageEvents() {
+        return new MessageEvents() {};
+    }
+
     /** What a screen gets by binding to the service. Call it on the main thread. */
     public final class Remote extends Binder {
         /** The watcher is told the present status at once, and then each change. */
@@ -78,6 +89,27 @@ public abstract class RoomService extends Service {
         /** Leaves the room, and takes the notification away. */
         public void stop() {
             obey(MediaControls.STOP);
+        }
+
+        /** See {@link Player#setDelay}. It holds for later rooms too. */
+        public void setDelay(Duration later) {
+            RoomPlayback.checkDelay(TimeUnit.MILLISECONDS.toNanos(later.toMillis()));
+            delay = later;
+            ifPlaying(present -> present.setDelay(later));
+        }
+
+        /** See {@link Player#react}. */
+        public void react(String name, int count) {
+            ifPlaying(present -> present.react(name, count));
+        }
+
+        /** See {@link Player#raiseHand}. */
+        public void raiseHand() {
+            ifPlaying(PhonePlayer::raiseHand);
+        }
+
+        public void lowerHand() {
+            ifPlaying(PhonePlayer::lowerHand);
         }
 
         /** Any thread may call this. */
@@ -123,7 +155,9 @@ public abstract class RoomService extends Service {
         TokenSource tokens = () -> fetchToken(next);
         PhonePlayer present = player;
         if (present == null) {
-            player = new PhonePlayer(this, relayUrl(), tokens, this::onStatus);
+            PhonePlayer made = new PhonePlayer(this, relayUrl(), tokens, this::onStatus, messageEvents());
+            made.setDelay(delay);
+            player = made;
             onStatus(PlayerStatus.PAUSED);
         } else if (!next.equals(room)) {
             present.changeRoom(tokens);
@@ -132,6 +166,13 @@ public abstract class RoomService extends Service {
         // Android 15 gives the audio focus only to an app in the foreground. The service stays there through
         // a pause or a call, because Android 12 may not let it back.
         startForeground(NOTIFICATION_ID, show());
+    }
+
+    private void ifPlaying(Consumer<PhonePlayer> call) {
+        PhonePlayer present = player;
+        if (present != null) {
+            call.accept(present);
+        }
     }
 
     private void obey(String command) {

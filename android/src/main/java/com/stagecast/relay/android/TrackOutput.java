@@ -2,9 +2,11 @@ package com.stagecast.relay.android;
 
 import android.media.AudioAttributes;
 import android.media.AudioFormat;
+import android.media.AudioTimestamp;
 import android.media.AudioTrack;
 import android.os.Process;
 import com.stagecast.relay.player.AudioOutput;
+import com.stagecast.relay.player.sound.Pcm;
 import java.io.IOException;
 import java.util.function.DoubleSupplier;
 
@@ -17,8 +19,11 @@ final class TrackOutput implements AudioOutput {
             .build();
 
     private final DoubleSupplier wantedVolume;
+    private final AudioTimestamp heard = new AudioTimestamp();
     private AudioTrack track = newTrack();
     private float volume = 1;
+    private long writtenSamples;
+    private long latencyNs;
 
     TrackOutput(DoubleSupplier wantedVolume) {
         this.wantedVolume = wantedVolume;
@@ -32,11 +37,22 @@ final class TrackOutput implements AudioOutput {
             track.release();
             track = newTrack();
             volume = 1;
+            writtenSamples = 0;
             result = writeToTrack(block);
         }
         if (result < 0) {
             throw new IOException("AudioTrack.write failed with error " + result);
         }
+        writtenSamples += block.length / Pcm.CHANNELS;
+    }
+
+    /** It includes a Bluetooth link's, and is measured once a second, since Android asks for no more. */
+    @Override
+    public long latencyNs() {
+        if (writtenSamples % RATE == RATE / 2 && track.getTimestamp(heard)) {
+            latencyNs = heard.nanoTime + Pcm.nsOf(writtenSamples - heard.framePosition) - System.nanoTime();
+        }
+        return latencyNs;
     }
 
     @Override

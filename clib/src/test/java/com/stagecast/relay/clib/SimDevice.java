@@ -17,6 +17,7 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.speak.Cue;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
@@ -78,6 +79,11 @@ final class SimDevice implements Host, Machine {
 
     boolean join(String token, String saved) {
         return call(Call.JOIN, (token + saved).getBytes(UTF_8), token.getBytes(UTF_8).length);
+    }
+
+    /** It goes with the sound of this moment. */
+    void sendMessage(long tag, String topic, String text, boolean retain) {
+        call(Call.SEND_MESSAGE, (topic + '\0' + text).getBytes(UTF_8), tag, process.nowNs(), retain ? 1 : 0);
     }
 
     short[] read() {
@@ -176,6 +182,9 @@ final class SimDevice implements Host, Machine {
             case CUE ->
                 events.add("CUE " + Cue.values()[(int) numbers[1]] + " in "
                         + Math.round((numbers[2] - process.nowNs()) / 1e9) + " s");
+            case MESSAGE -> events.add("MESSAGE " + text.replace('\0', ' '));
+            case SEND_RESULT -> events.add(SendResult.values()[(int) numbers[1]] + " " + numbers[2]);
+            case REACTION -> events.add("REACTION " + text + " " + numbers[1]);
             case SEATED -> server = text;
             case RESUMPTION -> resumption = text;
             default -> events.add(event + " " + (text.isEmpty() ? numbers[1] : text));

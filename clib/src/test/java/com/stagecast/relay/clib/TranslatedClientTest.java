@@ -9,6 +9,7 @@ import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.StageVoice;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.locate.TokenRoom;
 import com.stagecast.relay.testing.CProgram;
@@ -75,6 +76,55 @@ class TranslatedClientTest {
 
         assertThat(show.humTo(fan, 4000)).isLessThan(1500);
         assertThat(fan.gateway.connections()).isPositive();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OPEN", "NO_UDP"})
+    void aDelayedPlayerGetsRetainedAndTimedMessagesAndPlaysOutTheRoom(SimDevice.Link link) {
+        show = new Show(31);
+        show.caster.link = link;
+        SimDevice unasked = show.player(show.token("unasked"));
+        show.humTo(unasked, 2500);
+        show.caster.sendMessage(1, "score", "1:0 für Zoë", true);
+        show.caster.sendMessage(2, "stagecast.listeners", "9", false);
+        show.humTo(unasked, 200);
+        SimDevice fan = show.device(Role.PLAYER, show.url(List.of()));
+        fan.link = link;
+        fan.call(Call.WANT, new byte[0], Interests.ALL);
+        fan.call(Call.SET_DELAY, new byte[0], 2 * Timing.SECOND);
+        fan.join(show.token("fan"), "");
+        assertThat(show.humTo(fan, 4000)).as("the first sound").isBetween(2000, 3500);
+
+        show.caster.sendMessage(3, "caption", "goal", false);
+        show.humTo(fan, 1950);
+        assertThat(fan.events).doesNotContain("MESSAGE zoë caption goal");
+        show.cluster.ok(new Write.EndRoom(Show.ROOM));
+        show.humTo(fan, 1000);
+        assertThat(fan.events).doesNotContain("ENDED ROOM_ENDED");
+        fan.call(Call.SET_DELAY, new byte[0], 0);
+        show.humTo(fan, 100);
+
+        assertThat(show.caster.events).contains("ACCEPTED 1", "BAD_TOPIC 2", "ACCEPTED 3");
+        assertThat(fan.events)
+                .containsSubsequence("MESSAGE zoë score 1:0 für Zoë", "MESSAGE zoë caption goal", "ENDED ROOM_ENDED")
+                .contains("LISTENER_COUNT 2");
+        assertThat(unasked.events).noneMatch(event -> event.matches("MESSAGE.*|LISTENER_COUNT.*"));
+    }
+
+    @Test
+    void aListenerReactsAndHearsOfItsHandBeingLowered() {
+        show = new Show(32);
+        SimDevice fan = show.device(Role.LISTENER, show.url(List.of()));
+        fan.call(Call.WANT, new byte[0], Interests.REACTIONS);
+        fan.join(show.token("fan"), "");
+
+        fan.call(Call.REACT, "clap".getBytes(UTF_8), 3);
+        fan.call(Call.SET_HAND, new byte[0], 1);
+        show.cluster.world().runFor(5 * Timing.SECOND);
+        show.cluster.ok(new Write.LowerHands(Show.ROOM));
+        show.cluster.world().runFor(5 * Timing.SECOND);
+
+        assertThat(fan.events).contains("REACTION clap 3", "HAND_LOWERED 0");
     }
 
     @Test

@@ -17,9 +17,12 @@ import com.stagecast.relay.android.PlayerStatus;
 import com.stagecast.relay.android.RoomService;
 import com.stagecast.relay.player.MicrophoneEvents;
 import com.stagecast.relay.protocol.door.RelayUrl;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.locate.TokenRoom;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Listens to the room that a pasted token names. With a speaker's token it can speak there too. */
@@ -29,6 +32,7 @@ public final class MainActivity extends Activity implements ServiceConnection, M
     private EditText url;
     private EditText token;
     private TextView listening;
+    private TextView caption;
     private TextView speaking;
     private RoomService.Remote remote;
     private PhoneMicrophone microphone;
@@ -47,14 +51,20 @@ public final class MainActivity extends Activity implements ServiceConnection, M
         addButton("Listen", this::listen);
         addButton("Stop", this::stopListening);
         listening = add(new TextView(this), "listening");
+        caption = add(new TextView(this), "caption");
+        EditText delay = addField("Delay in ms", "0");
+        addButton("Set delay", () -> setDelay(delay.getText().toString()));
         addButton("Microphone", this::toggleMicrophone);
         speaking = add(new TextView(this), "speaking");
+        EditText words = addField("Your caption", "");
+        addButton("Send", () -> sendCaption(words.getText().toString()));
         setContentView(column);
     }
 
     @Override
     protected void onStart() {
         super.onStart();
+        ShowService.captions = caption::setText;
         bindService(new Intent(this, ShowService.class), this, BIND_AUTO_CREATE);
     }
 
@@ -65,6 +75,7 @@ public final class MainActivity extends Activity implements ServiceConnection, M
             remote.unwatch(watcher);
             remote = null;
         }
+        ShowService.captions = text -> {};
         unbindService(this);
         closeMicrophone();
         super.onStop();
@@ -117,6 +128,22 @@ public final class MainActivity extends Activity implements ServiceConnection, M
     private void stopListening() {
         if (remote != null) {
             remote.stop();
+        }
+    }
+
+    private void setDelay(String ms) {
+        if (remote != null) {
+            remote.setDelay(Duration.ofMillis(Integer.parseInt(ms.trim())));
+        }
+    }
+
+    private void sendCaption(String text) {
+        if (microphone != null) {
+            microphone.sendMessage(OutgoingMessage.of("caption", text).capturedAt(System.nanoTime()), result -> {
+                if (result != SendResult.ACCEPTED) {
+                    caption.setText(result.name());
+                }
+            });
         }
     }
 

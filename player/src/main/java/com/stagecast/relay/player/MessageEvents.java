@@ -2,8 +2,9 @@ package com.stagecast.relay.player;
 
 import com.stagecast.relay.protocol.message.MessageSender;
 import com.stagecast.relay.protocol.message.RoomMessage;
+import java.util.Map;
 
-/** What a player tells its application besides the sound. Each {@code wants} is asked at each join, and the relay sends only what is wanted. */
+/** What a player tells its application besides the sound. The relay sends only what is wanted, and the answers to {@code wants} must not change. */
 public interface MessageEvents {
     default boolean wantsMessages() {
         return false;
@@ -24,4 +25,14 @@ public interface MessageEvents {
 
     /** About how many listen to the room has changed. */
     default void onListenerCount(int listeners) {}
+
+    default boolean wantsReactions() {
+        return false;
+    }
+
+    /** The room's running total of each reaction, after the chosen delay, since a cheer would give a goal away. */
+    default void onReactions(Map<String, Long> totals) {}
+
+    /** The backend has lowered this listener's hand, or it has had no seat for a minute. */
+    default void onHandLowered() {}
 }

@@ -15,6 +15,7 @@ import com.stagecast.relay.sdk.Listener;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.FrameUse;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
+import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
@@ -24,11 +25,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Plays a room through a loudspeaker until it is closed or turned away for good. Any thread may call it, and no call waits for the network. */
@@ -41,7 +44,7 @@ public final class Player implements AutoCloseable {
     private final Control control = new Control("stagecast-player", this::fail);
     private final RoomPlayback playback = new RoomPlayback();
     private final AtomicBoolean isHandingOver = new AtomicBoolean();
-    private volatile Executor messageThread = control::post;
+    private final Executor messageThread;
 
     // These belong to the control thread.
     private TokenSource tokens;
@@ -52,6 +55,7 @@ public final class Player implements AutoCloseable {
     private String playedToken = "";
 
     private TokenAge tokenAge = new TokenAge();
+    private boolean isHandUp;
     private @Nullable DeviceThread device;
     private @Nullable Listener listener;
 
@@ -68,6 +72,8 @@ public final class Player implements AutoCloseable {
         this.options = options;
         this.output = output;
         this.events = events;
+        Executor chosen = events.messageThread();
+        messageThread = chosen != null ? chosen : control::post;
     }
 
     /** Returns at once. Throws {@link IllegalArgumentException} for a malformed URL; all else comes as an event. */
@@ -109,12 +115,25 @@ public final class Player implements AutoCloseable {
         playback.setDelay(TimeUnit.MILLISECONDS.toNanos(delay.toMillis()));
     }
 
-    /**
-     * Has {@code onMessage} and {@code onMessagesMissed} called by this executor, such as that of a user interface. Prefer it to passing
-     * a message on yourself, since a speaker's fence is checked just before the call.
-     */
-    public void handOverMessagesOn(Executor thread) {
-        messageThread = thread;
+    /** As {@link Listener#react}. It does nothing while the player is suspended or has no token yet. */
+    public void react(String name, int count) {
+        ListenerMachine.checkReaction(name, count);
+        control.post(() -> ifJoined(joined -> joined.react(name, count)));
+    }
+
+    /** The hand stays up until {@link #lowerHand}, {@code onHandLowered} or a change of room. It is down while the player is suspended. */
+    public void raiseHand() {
+        control.post(() -> {
+            isHandUp = true;
+            ifJoined(Listener::raiseHand);
+        });
+    }
+
+    public void lowerHand() {
+        control.post(() -> {
+            isHandUp = false;
+            ifJoined(Listener::lowerHand);
+        });
     }
 
     /** Moves to the room that these tokens name. The present room plays on until the first has come. */
@@ -123,6 +142,7 @@ public final class Player implements AutoCloseable {
             tokens = itsTokens;
             token = "";
             playedToken = "";
+            isHandUp = false;
             tokenAge = new TokenAge();
             if (device != null) {
                 join();
@@ -133,9 +153,7 @@ public final class Player implements AutoCloseable {
     /** Call it when the platform says that the device is on another network. */
     public void networkChanged() {
         control.post(() -> {
-            if (listener != null) {
-                listener.networkChanged();
-            }
+            ifJoined(Listener::networkChanged);
             control.refetch();
         });
     }
@@ -148,6 +166,12 @@ public final class Player implements AutoCloseable {
     public void close() {
         control.post(() -> end(Cause.LEFT));
         control.awaitEnd();
+    }
+
+    private void ifJoined(Consumer<Listener> call) {
+        if (listener != null) {
+            call.accept(listener);
+        }
     }
 
     private void join() {
@@ -176,6 +200,9 @@ public final class Player implements AutoCloseable {
             listener = Listener.join(url, token, options, next);
         } else {
             listener.changeRoom(token, next);
+        }
+        if (isHandUp) {
+            listener.raiseHand();
         }
         Control.guarded(() -> events.onState(ListenerState.JOINING, Cause.NONE));
     }
@@ -407,6 +434,24 @@ public final class Player implements AutoCloseable {
         @Override
         public void onListenerCount(int listeners) {
             tell(() -> events.onListenerCount(listeners));
+        }
+
+        @Override
+        public boolean wantsReactions() {
+            return events.wantsReactions();
+        }
+
+        @Override
+        public void onReactions(Map<String, Long> totals) {
+            tellInStep(() -> events.onReactions(totals));
+        }
+
+        @Override
+        public void onHandLowered() {
+            tell(() -> {
+                isHandUp = false;
+                events.onHandLowered();
+            });
         }
 
         @Override

@@ -2,6 +2,7 @@ package com.stagecast.relay.acceptance;
 
 import static com.stagecast.relay.acceptance.Cluster.stagecast;
 import static org.junit.Assert.assertThrows;
+import static org.junit.Assert.assertTrue;
 import static org.robolectric.Shadows.shadowOf;
 
 import android.Manifest;
@@ -20,7 +21,7 @@ import org.robolectric.util.ReflectionHelpers;
 
 public class MicrophoneTest extends WithSampleApp {
     @Test
-    public void theMicrophoneIsHeardInAnotherRoomUntilThatRoomEnds() throws Exception {
+    public void theMicrophoneAndItsCaptionReachAnotherRoomUntilThatRoomEnds() throws Exception {
         String room = "studio" + Build.VERSION.SDK_INT;
         stagecast("room create " + room);
         stagecast("floor grant " + room + " host");
@@ -39,6 +40,13 @@ public class MicrophoneTest extends WithSampleApp {
         phone.listenWith(stagecast("token --sub fan --room " + room));
         phone.awaitText("listening", "PLAYING host");
         phone.awaitSpeech();
+        phone.view("Delay in ms").setText("1000");
+        phone.view("Set delay").performClick();
+        long sentNs = System.nanoTime();
+        phone.view("Your caption").setText("What a goal");
+        phone.view("Send").performClick();
+        phone.awaitText("caption", "What a goal");
+        assertTrue("the caption waited out the delay", System.nanoTime() - sentNs > 1_000_000_000);
         stagecast("room end " + room);
 
         phone.awaitText("speaking", "ROOM_ENDED");

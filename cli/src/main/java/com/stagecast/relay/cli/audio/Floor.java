@@ -48,11 +48,14 @@ final class Floor implements SpeakerEvents {
         }
         progress.println(connected ? "Waiting to be granted the floor..." : "Connecting...");
         if (!awaitFor(patience.minus(quietly), live)) {
-            throw new Failure(
-                    connected
-                            ? "this speaker does not have the floor; 'stagecast floor grant' gives it"
-                            : "no broker answers; is the cluster up, does the room exist, and does UDP get through?");
+            throw new Failure(explainLack(connected));
         }
+    }
+
+    static String explainLack(boolean isConnected) {
+        return isConnected
+                ? "this speaker does not have the floor; 'stagecast floor grant' gives it"
+                : "no broker answers; is the cluster up, does the room exist, and does UDP get through?";
     }
 
     private synchronized boolean awaitFor(Duration limit, @Nullable ReadAhead live)

@@ -3,6 +3,8 @@ package com.stagecast.relay.cli.audio;
 import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.cli.OutputFiles;
 import com.stagecast.relay.core.token.Claims;
+import com.stagecast.relay.player.sound.RoomPlayback;
+import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.recorder.ogg.OpusWriter;
 import com.stagecast.relay.recorder.ogg.Soundtrack;
 import com.stagecast.relay.sdk.Listener;
@@ -33,7 +35,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "listen",
         description =
-                "Play a room, or record it as Ogg Opus, from its first frame until Ctrl-C, --seconds or the room's end.")
+                "Play a room, print its messages, or record it as Ogg Opus, from its first frame until Ctrl-C, --seconds or the room's end.")
 public final class ListenCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(20);
     private static final long FINISH_WITHIN_S = 3;
@@ -64,6 +66,23 @@ public final class ListenCommand implements Callable<Integer> {
             description = "Hear the other voices of the room's stage, as the voice that --sub or the token names.")
     private boolean monitor;
 
+    @Option(
+            names = "--messages",
+            description =
+                    "Print the room's messages in step with its sound, one a line: sender, topic and text, with tabs between.")
+    private boolean messages;
+
+    @Option(
+            names = "--counts",
+            description = "Print the count of listeners and the totals of reactions in the same way.")
+    private boolean counts;
+
+    @Option(
+            names = "--delay",
+            paramLabel = "SECONDS",
+            description = "Play and print this much later, up to 60, to match a video.")
+    private double delay;
+
     private volatile boolean interrupted;
 
     @Override
@@ -71,10 +90,15 @@ public final class ListenCommand implements Callable<Integer> {
         if (!(seconds > 0)) {
             throw new IllegalArgumentException("--seconds must be more than 0");
         }
-        if (play != file.isEmpty()) {
-            throw new IllegalArgumentException("give either --play, or --out with a file");
+        boolean usesPlayer = play || messages || counts;
+        if (usesPlayer != file.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "give either --play, or --out with a file. --messages and --counts go with --play, or alone");
         }
-        if (!play && !isPiped()) {
+        if (!(delay >= 0 && delay * Timing.SECOND <= RoomPlayback.LONGEST_DELAY_NS) || (delay > 0 && !usesPlayer)) {
+            throw new IllegalArgumentException("--delay takes 0 to 60 seconds, and does not go with --out");
+        }
+        if (!usesPlayer && !isPiped()) {
             OutputFiles.requireFree(Path.of(file), overwrite);
         }
         Duration patience = join.patience();
@@ -82,8 +106,11 @@ public final class ListenCommand implements Callable<Integer> {
                 ? join.token(Claims.Access.SPEAKER, "caster")
                 : join.token(Claims.Access.LISTENER, "listener-" + UUID.randomUUID());
         ListenerOptions options = ListenerOptions.DEFAULT.preferring(cell);
-        if (play) {
-            new Playing(spec.commandLine().getErr()).run(join.url(), token, options, patience, seconds);
+        if (usesPlayer) {
+            Playing.Wishes wishes =
+                    new Playing.Wishes(play, messages, counts, Duration.ofMillis(Math.round(delay * 1000)));
+            new Playing(wishes, spec.commandLine().getOut(), spec.commandLine().getErr())
+                    .run(join.url(), token, options, patience, seconds);
             return 0;
         }
         Inbox inbox = new Inbox(spec.commandLine().getErr(), cell, System::nanoTime);

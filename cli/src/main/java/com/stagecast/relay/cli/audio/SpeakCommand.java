@@ -1,5 +1,6 @@
 package com.stagecast.relay.cli.audio;
 
+import com.stagecast.relay.cli.Failure;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.Loudness;
@@ -9,11 +10,14 @@ import com.stagecast.relay.recorder.ogg.OpusReader;
 import com.stagecast.relay.sdk.Speaker;
 import com.stagecast.relay.sdk.live.LiveClock;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,7 +42,7 @@ import picocli.CommandLine.Spec;
         })
 public final class SpeakCommand implements Callable<Integer> {
     /** Time for the last frames to be sent again if they were lost. */
-    private static final Duration LINGER = Duration.ofMillis(300);
+    static final Duration LINGER = Duration.ofMillis(300);
 
     @Spec
     private CommandSpec spec = CommandSpec.create();
@@ -61,11 +65,50 @@ public final class SpeakCommand implements Callable<Integer> {
     @Option(names = "--live", description = "Keep up with a live source: skip whatever has waited in the pipe.")
     private boolean live;
 
+    @Option(
+            names = "--messages",
+            paramLabel = "FILE",
+            description =
+                    "Send each line of this file or pipe, or of standard input with -, as a message: a topic, a space and the text."
+                            + " With no sound to speak, it ends with the last line.")
+    private String messages = "";
+
+    @Option(
+            names = "--retain",
+            paramLabel = "TOPIC",
+            description = "Listeners who join later get this topic's last line.")
+    private Set<String> retained = new LinkedHashSet<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean piped = file.equals("-");
-        if ((microphone ? 1 : 0) + (rtp == null ? 0 : 1) + (file.isEmpty() ? 0 : 1) != 1) {
+        int sounds = (microphone ? 1 : 0) + (rtp == null ? 0 : 1) + (file.isEmpty() ? 0 : 1);
+        if (sounds > 1 || (sounds == 0 && messages.isEmpty())) {
             throw new IllegalArgumentException("give either a file, or --microphone, or --rtp");
+        }
+        if (live && !piped) {
+            throw new IllegalArgumentException(
+                    file.isEmpty()
+                            ? "--live is only for a pipe of sound. --rtp and --microphone always keep up with their source"
+                            : "--live is for a pipe: give - in place of the file");
+        }
+        if (messages.isEmpty() && !retained.isEmpty()) {
+            throw new IllegalArgumentException("--retain is for --messages");
+        }
+        if (piped && messages.equals("-")) {
+            throw new IllegalArgumentException("standard input can carry the sound or the messages, but not both");
+        }
+        if (!messages.isEmpty()) {
+            if (!messages.equals("-")
+                    && (!Files.isReadable(Path.of(messages)) || Files.isDirectory(Path.of(messages)))) {
+                throw new IllegalArgumentException("cannot read messages from " + messages);
+            }
+            String url = join.url();
+            String token = join.token(Claims.Access.SPEAKER, "caster");
+            if (sounds == 0) {
+                return sendMessages(url, token) == 0 ? 0 : 1;
+            }
+            Thread.ofPlatform().daemon().name("stagecast-messages").start(() -> sendBesideSound(url, token));
         }
         if (rtp != null) {
             String url = join.url();
@@ -80,9 +123,6 @@ public final class SpeakCommand implements Callable<Integer> {
         if (!piped && Files.isDirectory(Path.of(file))) {
             throw new IllegalArgumentException(file + " is a folder");
         }
-        if (live && !piped) {
-            throw new IllegalArgumentException("--live is for a pipe: give - in place of the file");
-        }
         try (ReadAhead in = new ReadAhead(piped ? System.in : Files.newInputStream(Path.of(file)))) {
             if (!piped && Files.isRegularFile(Path.of(file))) {
                 check(Path.of(file));
@@ -94,6 +134,21 @@ public final class SpeakCommand implements Callable<Integer> {
                     "cannot speak " + (piped ? "standard input" : file) + ": " + e.getMessage()
                             + ".\nThis makes a file that works: ffmpeg -i INPUT -vn -ac 1 -c:a libopus -b:a 32k speech.opus",
                     e);
+        }
+    }
+
+    /** A named pipe is opened only by this, since that waits for its writer. Returns how many lines were not sent. */
+    private long sendMessages(String url, String token) throws IOException, InterruptedException {
+        InputStream in = messages.equals("-") ? System.in : Files.newInputStream(Path.of(messages));
+        return new MessageInput(retained, join.patience(), spec.commandLine().getErr()).run(url, token, in);
+    }
+
+    /** The show goes on without its messages. */
+    private void sendBesideSound(String url, String token) {
+        try {
+            sendMessages(url, token);
+        } catch (IOException | InterruptedException | Failure e) {
+            spec.commandLine().getErr().println("No more messages are sent: " + e.getMessage() + ".");
         }
     }
 

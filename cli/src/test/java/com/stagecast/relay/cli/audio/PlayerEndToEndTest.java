@@ -15,6 +15,9 @@ import com.stagecast.relay.player.PlayerEvents;
 import com.stagecast.relay.player.TokenSource;
 import com.stagecast.relay.player.sound.Encoder;
 import com.stagecast.relay.player.sound.SoundStats;
+import com.stagecast.relay.protocol.message.RoomMessage;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.Listener;
@@ -33,6 +36,7 @@ import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -114,6 +118,51 @@ class PlayerEndToEndTest {
         await(() -> fan.state == ListenerState.ENDED);
         assertThat(fan.cause).isEqualTo(Cause.ROOM_ENDED);
         assertThat(fan.devicesOpen).hasValue(0);
+    }
+
+    @Test
+    void aDelayedPlayerPlaysOutARoomThatEndsButStopsAtOnceWhenItIsRemoved() throws Exception {
+        operator.run("room", "create", "behind");
+        operator.run("floor", "grant", "behind", "ann");
+        Microphone ann = whistle(token("behind", "ann", Access.SPEAKER), LOW_HZ);
+        Phone fan = new Phone(token("behind", "fan", Access.LISTENER));
+        Phone pest = new Phone(token("behind", "pest", Access.LISTENER));
+        fan.awaitNote(LOW_HZ);
+        pest.awaitNote(LOW_HZ);
+        fan.player.setDelay(Duration.ofSeconds(3));
+        pest.player.setDelay(Duration.ofSeconds(60));
+
+        long sentNs = System.nanoTime();
+        assertThat(ann.sendMessage(OutgoingMessage.of("caption", "goal").capturedAt(sentNs))
+                        .join())
+                .isEqualTo(SendResult.ACCEPTED);
+        operator.run("room", "remove", "behind", "pest");
+        await(() -> pest.state == ListenerState.ENDED);
+        operator.run("room", "end", "behind");
+        long endedNs = System.nanoTime();
+        await(() -> fan.state == ListenerState.ENDED);
+
+        assertThat(System.nanoTime() - endedNs).isGreaterThan(1_500_000_000L);
+        assertThat(fan.messages).containsOnlyKeys("ann goal");
+        assertThat(fan.messages.get("ann goal") - sentNs).isGreaterThan(3_000_000_000L);
+        assertThat(fan.cause).isEqualTo(Cause.ROOM_ENDED);
+        assertThat(pest.messages).isEmpty();
+        assertThat(pest.cause).isEqualTo(Cause.REMOVED);
+    }
+
+    @Test
+    void listenPrintsTheLinesThatSpeakSends() throws Exception {
+        operator.run("room", "create", "lines");
+        operator.run("floor", "grant", "lines", "caster");
+        Path lines = Files.writeString(root.resolve("lines"), "score 0:0\ncaption gone\nscore \033[2J1:0\n");
+        Phone fan = new Phone(token("lines", "fan", Access.LISTENER));
+        await(() -> fan.state == ListenerState.LISTENING);
+
+        operator.run("speak", "--room", "lines", "--messages", lines, "--retain", "score");
+        String printed = operator.run("listen", "--room", "lines", "--messages", "--delay", 0.5, "--seconds", 3);
+
+        assertThat(fan.messages).containsOnlyKeys("caster 0:0", "caster gone", "caster \033[2J1:0");
+        assertThat(printed).contains("speaker:caster\tscore\t\\u{1b}[2J1:0\n").doesNotContain("\033");
     }
 
     @Test
@@ -620,6 +669,7 @@ class PlayerEndToEndTest {
         final Tuner tuner = new Tuner();
         final List<String> names = new CopyOnWriteArrayList<>();
         final List<Cause> causes = new CopyOnWriteArrayList<>();
+        final Map<String, Long> messages = new ConcurrentHashMap<>();
         final AtomicInteger devicesOpen = new AtomicInteger();
         volatile List<String> talking = List.of();
         volatile ListenerState state = ListenerState.JOINING;
@@ -654,6 +704,16 @@ class PlayerEndToEndTest {
         @Override
         public void onSpeakerNamed(String participant) {
             names.add(participant);
+        }
+
+        @Override
+        public boolean wantsMessages() {
+            return true;
+        }
+
+        @Override
+        public void onMessage(RoomMessage message) {
+            messages.put(message.sender().participant() + " " + message.text(), System.nanoTime());
         }
 
         @Override

@@ -30,5 +30,17 @@ public enum Call {
     /** The stream; what has come, decrypted. */
     RECEIVED,
     /** The stream, which is gone; why TLS refused it, if it did. */
-    BROKEN
+    BROKEN,
+    /** The bits of {@code stagecast_interest}, which are those of {@code Interests}. */
+    WANT,
+    /** The delay in nanoseconds. */
+    SET_DELAY,
+    /** The latency in nanoseconds. */
+    SET_OUTPUT_LATENCY,
+    /** The caller's tag, the capture time, and 1 to retain it; the topic, a zero, and the data. */
+    SEND_MESSAGE,
+    /** The count; the name. */
+    REACT,
+    /** 1 to raise it. */
+    SET_HAND
 }

@@ -3,10 +3,14 @@ package com.stagecast.relay.clib.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.player.OwnVoice;
+import com.stagecast.relay.player.sound.RoomPlayback;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.QualityReport;
+import com.stagecast.relay.protocol.message.RoomMessage;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -16,8 +20,10 @@ import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.run.Transport;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code stagecast_client}: a relay, the ways to it, and the stay in the present room, if there is one. */
@@ -34,6 +40,9 @@ final class Client implements Env {
     private Transport transport;
     private @Nullable Stay stay;
     private String resumption = "";
+    private int interests;
+    private long delayNs;
+    private long outputLatencyNs;
 
     Client(Services host, Role role, QualityReport.Platform platform, String url) {
         this.host = host;
@@ -57,6 +66,17 @@ final class Client implements Env {
             case LEAVE, CLOSE -> leave();
             case RESOLVED -> network.resolver.onResolved(numbers[0], bytes);
             case CONNECTED, RECEIVED, BROKEN -> network.onStream(call, numbers[0], bytes);
+            case WANT -> interests = (int) numbers[0];
+            case SET_DELAY -> {
+                RoomPlayback.checkDelay(numbers[0]);
+                delayNs = numbers[0];
+                applyTiming();
+            }
+            case SET_OUTPUT_LATENCY -> {
+                outputLatencyNs = numbers[0];
+                applyTiming();
+            }
+            case SEND_MESSAGE -> sendMessage(numbers[0], numbers[1], numbers[2] != 0, bytes);
             default -> {
                 if (stay != null) {
                     callStay(stay, call, numbers, bytes);
@@ -122,10 +142,37 @@ final class Client implements Env {
             }
             case READ -> ((Listening) present).read();
             case STATS -> ((Listening) present).answerStats();
+            case REACT -> ((Listening) present).react(new String(bytes, UTF_8), (int) numbers[0]);
+            case SET_HAND -> ((Listening) present).setHand(numbers[0] != 0);
             case WRITE -> ((Speaking) present).write(bytes);
             case WRITE_AT -> ((Speaking) present).write(bytes, numbers[0]);
             case SEND -> ((Speaking) present).send(bytes, (int) numbers[0], numbers[1]);
             default -> throw new IllegalStateException(call + " is not for a stay");
+        }
+    }
+
+    private void applyTiming() {
+        if (stay instanceof Listening listening) {
+            listening.setTiming(delayNs, outputLatencyNs);
+        }
+    }
+
+    private void sendMessage(long tag, long captureNs, boolean retain, byte[] both) {
+        Consumer<SendResult> onResult =
+                result -> host.ask(Service.TELL, Event.SEND_RESULT.ordinal(), result.ordinal(), tag);
+        int split = 0;
+        while (both[split] != 0) {
+            split++;
+        }
+        String topic = new String(both, 0, split, UTF_8);
+        if (!Arrays.equals(topic.getBytes(UTF_8), Arrays.copyOf(both, split))) {
+            onResult.accept(SendResult.BAD_TOPIC);
+        } else if (stay instanceof Speaking speaking) {
+            byte[] data = Arrays.copyOfRange(both, split + 1, both.length);
+            Long moment = captureNs == RoomMessage.NO_CAPTURE ? null : Long.valueOf(captureNs);
+            speaking.sendMessage(new OutgoingMessage(topic, data, moment, retain), onResult);
+        } else {
+            onResult.accept(SendResult.NO_FLOOR);
         }
     }
 
@@ -142,13 +189,18 @@ final class Client implements Env {
         if (role == Role.PLAYER) {
             OwnVoice.checkToken(token);
         }
+        RoomPlayback playback = stay instanceof Listening earlier && delayNs > 0 ? earlier.playbackFor(token) : null;
+        if (playback == null && role == Role.PLAYER) {
+            playback = new RoomPlayback(new HostOpus(host));
+        }
         if (stay != null) {
             keep(stay.leave());
             stay = null;
         }
         keep(saved);
         host.tell(ListenerState.JOINING, Cause.NONE);
-        stay = speaking != null ? speaking : new Listening(host, this, relay, token, resumption, role == Role.PLAYER);
+        stay = speaking != null ? speaking : new Listening(host, this, relay, token, resumption, interests, playback);
+        applyTiming();
     }
 
     private void leave() {

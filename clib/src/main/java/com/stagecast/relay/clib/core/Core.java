@@ -57,7 +57,7 @@ public final class Core {
             return Objects.requireNonNull(client).call(call, numbers, bytes);
         } catch (RuntimeException | Error e) {
             boolean takesArguments =
-                    call == Call.OPEN || call == Call.JOIN || call == Call.SEND || call == Call.WRITE_AT;
+                    adds || call == Call.SEND || call == Call.WRITE_AT || call == Call.SET_DELAY || call == Call.REACT;
             boolean isCallersFault = takesArguments && e instanceof IllegalArgumentException;
             String why = isCallersFault ? String.valueOf(e.getMessage()) : "the library failed in " + call + ": " + e;
             host.ask(Service.REFUSE, why);

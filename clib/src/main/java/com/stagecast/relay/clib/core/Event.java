@@ -12,5 +12,11 @@ public enum Event {
     FLOOR,
     LANES,
     WARNING,
-    CUE
+    CUE,
+    MESSAGE,
+    MESSAGES_MISSED,
+    SEND_RESULT,
+    LISTENER_COUNT,
+    REACTION,
+    HAND_LOWERED
 }

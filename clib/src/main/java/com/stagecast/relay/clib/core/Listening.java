@@ -1,11 +1,16 @@
 package com.stagecast.relay.clib.core;
 
 import com.stagecast.relay.player.OwnVoice;
+import com.stagecast.relay.player.sound.Delivery;
 import com.stagecast.relay.player.sound.JitterBuffer;
+import com.stagecast.relay.player.sound.RoomPlayback;
 import com.stagecast.relay.player.sound.SoundStats;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.message.Interests;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.time.SleepWatch;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -19,8 +24,10 @@ import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
 import com.stagecast.relay.sdk.listen.Seating;
 import com.stagecast.relay.sdk.listen.Voice;
+import com.stagecast.relay.sdk.locate.TokenRoom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +39,9 @@ final class Listening implements Stay, ListenerEvents {
     private final Services host;
     private final Env env;
     private final SleepWatch sleep;
-    private final @Nullable JitterBuffer buffer;
+    private final String token;
+    private final int interests;
+    private final @Nullable RoomPlayback buffer;
     private final @Nullable OwnVoice ownVoice;
     private final ListenerMachine machine;
     private final short[] block = JitterBuffer.newBlock();
@@ -40,31 +49,68 @@ final class Listening implements Stay, ListenerEvents {
     private List<String> talking = new ArrayList<>();
     private long saveAtNs = Long.MAX_VALUE;
     private boolean left;
+    private boolean roomHasEnded;
 
-    Listening(Services host, Client env, Relay relay, String token, String resumption, boolean plays) {
+    Listening(
+            Services host,
+            Client env,
+            Relay relay,
+            String token,
+            String resumption,
+            int interests,
+            @Nullable RoomPlayback buffer) {
         this.host = host;
         this.env = env;
         sleep = new SleepWatch(env);
-        buffer = plays ? new JitterBuffer(new HostOpus(host)) : null;
+        this.token = token;
+        this.interests = interests;
+        this.buffer = buffer;
         ownVoice = buffer == null ? null : OwnVoice.of(token, buffer::offer);
         machine = new ListenerMachine(env, relay, token, ListenerOptions.DEFAULT.restoring(resumption), this);
         machine.setHost(env.platform, env::isTunnelled);
     }
 
     void read() {
-        if (sleep.mayHaveSlept()) {
+        long sleptNs = sleep.sleptNs();
+        if (sleptNs > 0) {
             if (ownVoice != null) {
                 ownVoice.onSleep();
             }
-            Objects.requireNonNull(buffer).clear();
+            Objects.requireNonNull(buffer).onSleep(sleptNs);
         }
         Objects.requireNonNull(buffer).read(block, env.nowNs());
         if (!buffer.talking().equals(talking)) {
             talking = buffer.talking();
-            onTalking(talking);
+            tellTalking(talking);
         }
+        handOverMessages();
         Samples.write(block, block.length, blockBytes);
         host.ask(Service.ANSWER, blockBytes);
+    }
+
+    /** What waits out the delay, if a stay under this token would be in the same seat and should play it. */
+    @Nullable
+    RoomPlayback playbackFor(String newToken) {
+        return !roomHasEnded && TokenRoom.nameTheSame(token, newToken) ? buffer : null;
+    }
+
+    void setTiming(long delayNs, long outputLatencyNs) {
+        if (buffer != null) {
+            buffer.setDelay(delayNs);
+            buffer.setOutputLatency(outputLatencyNs);
+        }
+    }
+
+    void react(String name, int count) {
+        machine.react(name, count);
+    }
+
+    void setHand(boolean isUp) {
+        if (isUp) {
+            machine.raiseHand();
+        } else {
+            machine.lowerHand();
+        }
     }
 
     void answerStats() {
@@ -118,9 +164,26 @@ final class Listening implements Stay, ListenerEvents {
         if (state == ListenerState.ENDED) {
             saveAtNs = Long.MAX_VALUE;
         }
-        if (!left) {
-            host.tell(state, cause);
+        if (left) {
+            return;
         }
+        roomHasEnded = state == ListenerState.ENDED && cause == Cause.ROOM_ENDED;
+        if (buffer != null && roomHasEnded) {
+            buffer.atEnd(
+                    () -> {
+                        handOverMessages();
+                        host.tell(state, cause);
+                    },
+                    env.nowNs());
+            return;
+        }
+        if (buffer != null
+                && state == ListenerState.ENDED
+                && cause != Cause.TOKEN_EXPIRED
+                && cause != Cause.BAD_TOKEN) {
+            buffer.clear();
+        }
+        host.tell(state, cause);
     }
 
     @Override
@@ -131,12 +194,67 @@ final class Listening implements Stay, ListenerEvents {
 
     @Override
     public void onSpeaker(SpeakerState speaker) {
-        host.tell(Event.PRESENCE, speaker.ordinal(), "");
+        inStep(() -> host.tell(Event.PRESENCE, speaker.ordinal(), ""));
     }
 
     @Override
     public void onTalking(List<String> participants) {
-        host.tell(Event.TALKING, 0, String.join("\n", participants));
+        inStep(() -> tellTalking(participants));
+    }
+
+    @Override
+    public boolean wantsMessages() {
+        return (interests & Interests.MESSAGES) != 0;
+    }
+
+    @Override
+    public void onMessage(RoomMessage message) {
+        if (buffer == null) {
+            host.tell(message);
+        } else {
+            buffer.offer(message, env.nowNs());
+        }
+    }
+
+    @Override
+    public void onMessagesMissed(MessageSender sender, long count) {
+        if (buffer == null) {
+            host.tellMissed(sender, count);
+        } else {
+            buffer.onMissed(sender, count, env.nowNs());
+        }
+    }
+
+    @Override
+    public void onVouched(MessageSender sender, long untilNs) {
+        if (buffer != null) {
+            buffer.onVouched(sender, untilNs);
+        }
+    }
+
+    @Override
+    public boolean wantsListenerCount() {
+        return (interests & Interests.LISTENER_COUNT) != 0;
+    }
+
+    @Override
+    public void onListenerCount(int listeners) {
+        host.ask(Service.TELL, Event.LISTENER_COUNT.ordinal(), listeners);
+    }
+
+    @Override
+    public boolean wantsReactions() {
+        return (interests & Interests.REACTIONS) != 0;
+    }
+
+    @Override
+    public void onReactions(Map<String, Long> totals) {
+        inStep(() -> totals.forEach((name, total) -> host.tell(Event.REACTION, total, name)));
+    }
+
+    @Override
+    public void onHandLowered() {
+        host.tell(Event.HAND_LOWERED, 0, "");
     }
 
     @Override
@@ -159,7 +277,7 @@ final class Listening implements Stay, ListenerEvents {
         if (ownVoice != null) {
             ownVoice.onNamed(grant, participant);
         }
-        host.tell(Event.SPEAKER_NAMED, grant, participant);
+        inStep(() -> host.tell(Event.SPEAKER_NAMED, grant, participant));
     }
 
     @Override
@@ -170,5 +288,29 @@ final class Listening implements Stay, ListenerEvents {
     @Override
     public void onVoice(Voice voice, Frame frame) {
         Objects.requireNonNull(buffer).offer(voice, frame, env.nowNs());
+    }
+
+    private void tellTalking(List<String> participants) {
+        host.tell(Event.TALKING, 0, String.join("\n", participants));
+    }
+
+    private void inStep(Runnable event) {
+        if (buffer == null) {
+            event.run();
+        } else {
+            buffer.inStep(event, env.nowNs());
+        }
+    }
+
+    private void handOverMessages() {
+        long nowNs = env.nowNs();
+        for (Delivery next; (next = Objects.requireNonNull(buffer).pollDelivery(nowNs)) != null; ) {
+            RoomMessage message = next.message();
+            if (message != null) {
+                host.tell(message);
+            } else {
+                host.tellMissed(next.sender(), next.missed());
+            }
+        }
     }
 }

@@ -3,7 +3,10 @@ package com.stagecast.relay.clib.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Frame;
+import com.stagecast.relay.protocol.wire.Writer;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerState;
 
@@ -49,6 +52,33 @@ final class Services {
 
     void tell(ListenerState state, Cause cause) {
         ask(Service.TELL, Event.STATE.ordinal(), state.ordinal(), cause.ordinal());
+    }
+
+    /** Its bytes are the sender's name and the topic, each with a zero, and then the data. */
+    void tell(RoomMessage message) {
+        byte[] name = message.sender().participant().getBytes(UTF_8);
+        byte[] topic = message.topic().getBytes(UTF_8);
+        ask(
+                Service.TELL,
+                new Writer()
+                        .raw(name)
+                        .u8(0)
+                        .raw(topic)
+                        .u8(0)
+                        .raw(message.data())
+                        .toBytes(),
+                Event.MESSAGE.ordinal(),
+                message.sender().grant(),
+                message.number(),
+                message.sentNs(),
+                message.captureNs(),
+                message.expiresNs(),
+                name.length,
+                topic.length * 2L + (message.retain() ? 1 : 0));
+    }
+
+    void tellMissed(MessageSender sender, long count) {
+        ask(Service.TELL, sender.participant(), Event.MESSAGES_MISSED.ordinal(), sender.grant(), count);
     }
 
     void tell(Frame frame) {

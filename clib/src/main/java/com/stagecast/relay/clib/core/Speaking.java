@@ -6,6 +6,8 @@ import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.Track;
 import com.stagecast.relay.protocol.speak.Cue;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -18,6 +20,7 @@ import com.stagecast.relay.sdk.speak.SpeakerEvents;
 import com.stagecast.relay.sdk.speak.SpeakerMachine;
 import com.stagecast.relay.sdk.speak.SpeakerOptions;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A speaker's stay. */
 final class Speaking implements Stay, SpeakerEvents {
@@ -85,6 +88,10 @@ final class Speaking implements Stay, SpeakerEvents {
     void send(byte[] packet, int durationUs, long captureNs) {
         Frame.checkFits(packet, durationUs);
         machine.send(packet, durationUs, captureNs);
+    }
+
+    void sendMessage(OutgoingMessage message, Consumer<SendResult> onResult) {
+        machine.sendMessage(message, onResult);
     }
 
     @Override

@@ -9,7 +9,9 @@ import com.stagecast.relay.clib.core.Service;
 import com.stagecast.relay.player.sound.JitterBuffer;
 import com.stagecast.relay.protocol.listen.QualityReport;
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.speak.Cue;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.Cause;
 import com.stagecast.relay.sdk.listen.ListenerState;
@@ -146,6 +148,11 @@ public final class Translator {
                 + lines(checked, "STAGECAST_CAUSE_", Cause.values())
                 + lines(checked, "STAGECAST_PRESENCE_", SpeakerState.values())
                 + lines(checked, "STAGECAST_CUE_", Cue.values())
+                + lines(checked, "STAGECAST_SEND_", SendResult.values())
+                + checked.formatted("STAGECAST_WANT_MESSAGES", Interests.MESSAGES)
+                + checked.formatted("STAGECAST_WANT_LISTENER_COUNT", Interests.LISTENER_COUNT)
+                + checked.formatted("STAGECAST_WANT_REACTIONS", Interests.REACTIONS)
+                + names("SC_SEND_RESULT_NAMES", SendResult.values())
                 + names("SC_STATE_NAMES", ListenerState.values())
                 + names("SC_CAUSE_NAMES", Cause.values());
     }

@@ -72,6 +72,11 @@ class CLibraryTest {
         fan.awaitSpeech(speech);
 
         assertThat(fan.awaitLine("speaker")).isEqualTo("ana");
+        assertThat(fan.lines("message").stream().skip(1)) // the first may be the last test's
+                .map(line -> Integer.parseInt(line.substring("seconds ".length())))
+                .hasSizeGreaterThan(2)
+                .isSorted()
+                .doesNotHaveDuplicates();
         fan.stopAndAssertFramesInOrder("a kill and a new address, without " + blocked);
         caster.stopAndAssertFramesInOrder("");
         hosts.startNode(server);
@@ -109,12 +114,19 @@ class CLibraryTest {
     }
 
     private CExample startCaster() throws Exception {
-        return start("-a", hosts.authorityFile(), "speak", hosts.relayUrl(), hosts.token("ana", Claims.Access.SPEAKER));
+        return start(
+                "-m",
+                "-a",
+                hosts.authorityFile(),
+                "speak",
+                hosts.relayUrl(),
+                hosts.token("ana", Claims.Access.SPEAKER));
     }
 
     private CExample startFan() throws Exception {
         return start(
                 "-f",
+                "-m",
                 "-a",
                 hosts.authorityFile(),
                 "play",
