@@ -51,7 +51,8 @@ final class Allotment {
             return machineOf(cell, rank);
         }
         List<Host> pool = switch (role) {
-            case REGISTRY, BROKER -> list.taking(Duty.CORE);
+            case REGISTRY -> list.taking(list.taking(Duty.REGISTRY).isEmpty() ? Duty.CORE : Duty.REGISTRY);
+            case BROKER -> list.taking(Duty.CORE);
             case DIRECTORY, BRIDGE, RECORDER ->
                 block(list.taking(Duty.CONTROL).isEmpty() ? Duty.VOICE : Duty.CONTROL, number(cell));
             case VOICE -> byCores(block(Duty.VOICE, number(cell)));

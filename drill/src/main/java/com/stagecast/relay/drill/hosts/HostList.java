@@ -41,8 +41,9 @@ public record HostList(
 
     /** What a host may be given. */
     public enum Duty {
-        /** Registry members and brokers. */
+        /** Brokers, and the registry's members unless some host takes those. */
         CORE,
+        REGISTRY,
         /** A cell's directory members and bridges. */
         CONTROL,
         VOICE,

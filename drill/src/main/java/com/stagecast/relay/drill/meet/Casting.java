@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 final class Casting {
     /** Who needs a steady machine most: those on whom all depend, then the listeners, whose stalls can void a run. */
     private static final List<Duty> BY_NEED =
-            List.of(Duty.SPEAKERS, Duty.CORE, Duty.CONTROL, Duty.LISTENERS, Duty.VOICE);
+            List.of(Duty.SPEAKERS, Duty.REGISTRY, Duty.CORE, Duty.CONTROL, Duty.LISTENERS, Duty.VOICE);
 
     private Casting() {}
 

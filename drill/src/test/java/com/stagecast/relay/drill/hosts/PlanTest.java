@@ -118,7 +118,12 @@ class PlanTest {
     void theShippedHostsCanPlayAWholeFinalsNight() throws IOException {
         Plan plan = shipped("finals-night-hosts", "night");
 
-        assertThat(plan.listeners().values()).hasSize(96).allMatch(count -> count < 7500);
+        assertThat(plan.listeners().values()).hasSize(92).allMatch(count -> count < 7500);
+        assertThat(nodes(plan).stream().filter(node -> node.machine().startsWith("registry")))
+                .hasSize(5)
+                .allMatch(node -> node.roles().equals(List.of(Role.REGISTRY)))
+                .extracting(Node::machine)
+                .doesNotHaveDuplicates();
         assertThat(nodes(plan).stream().filter(node -> node.has(Role.BROKER)).map(Node::machine))
                 .hasSize(40)
                 .doesNotHaveDuplicates();
