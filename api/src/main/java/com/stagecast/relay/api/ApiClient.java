@@ -31,8 +31,10 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -46,18 +48,28 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // every outcome ends in a call's own future
 public final class ApiClient implements Operations, AutoCloseable {
-    /** Longer than a hand-off, and short enough to pass a paused member while a new leader is being elected. */
+    /** Longer than a hand-off within one region, and short enough to pass a paused member while a new leader is being elected. */
     private static final Duration TRY_NEXT_AFTER = Duration.ofMillis(700);
+
+    /** Longer than a hand-off across regions. A member that is finishing other calls is given this long. */
+    private static final Duration LONGEST_CALL = Duration.ofSeconds(2);
 
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
 
     /** As the API's {@code Retry-After} asks. The members share one leader, so the next would refuse it too. */
     private static final Duration PAUSE_AFTER_OVERLOAD = Duration.ofSeconds(1);
 
+    /** Or calls that were refused together would all come back together. */
+    private static final Duration JITTER_AFTER_OVERLOAD = Duration.ofMillis(500);
+
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(8);
 
     private final List<URI> members;
     private final List<Window> windows;
+
+    /** When each member last finished a call. */
+    private final AtomicLongArray succeededNs;
+
     private final Supplier<String> token;
     private final HttpClient http;
     private volatile int preferred;
@@ -79,6 +91,9 @@ public final class ApiClient implements Operations, AutoCloseable {
         }
         this.members = List.copyOf(members);
         windows = members.stream().map(_ -> new Window()).toList();
+        long longAgoNs = System.nanoTime() - TRY_NEXT_AFTER.toNanos();
+        succeededNs =
+                new AtomicLongArray(members.stream().mapToLong(_ -> longAgoNs).toArray());
         this.token = token;
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         http = (trustedPem == null ? builder : builder.sslContext(trusting(trustedPem))).build();
@@ -135,18 +150,23 @@ public final class ApiClient implements Operations, AutoCloseable {
             // Doubling, since if every member is slow, more copies and their new connections would only slow them more.
             long patienceMs = TRY_NEXT_AFTER.toMillis() << unanswered.getAndIncrement();
             CompletableFuture<Boolean> moveOn = new CompletableFuture<>();
-            CompletableFuture<Boolean> isSlow =
-                    new CompletableFuture<Boolean>().completeOnTimeout(true, patienceMs, TimeUnit.MILLISECONDS);
+            CompletableFuture<Boolean> isSlow = new CompletableFuture<>();
+            watch(
+                    member,
+                    TimeUnit.MILLISECONDS.toNanos(patienceMs),
+                    System.nanoTime() + LONGEST_CALL.toNanos(),
+                    isSlow);
             isSlow.thenAccept(moveOn::complete);
             Consumer<Answer<A>> onResult = result -> {
                 unanswered.decrementAndGet();
                 isSlow.cancel(false);
+                if (result instanceof Answer.Ok<A>) {
+                    succeededNs.set(member, System.nanoTime());
+                }
                 if (result instanceof Answer.Failed<A> failed
                         && failed.problem().isRetryable()) {
                     lastFailure = result;
-                    Duration pause =
-                            failed.problem() == Problem.OVERLOADED ? PAUSE_AFTER_OVERLOAD : PAUSE_AFTER_FAILURE;
-                    moveOn.completeOnTimeout(true, pause.toMillis(), TimeUnit.MILLISECONDS);
+                    moveOn.completeOnTimeout(true, pauseMs(failed.problem()), TimeUnit.MILLISECONDS);
                 } else if (answer.complete(result)) {
                     preferred = member;
                     moveOn.cancel(false);
@@ -167,6 +187,22 @@ public final class ApiClient implements Operations, AutoCloseable {
                 answer.complete(new Answer.Failed<>(
                         Problem.OVERLOADED, "this client has " + Window.MAX_WAITING + " calls waiting already"));
             }
+        }
+
+        /** Takes the member for slow after the wait, or later while it goes on finishing other calls. */
+        private void watch(int member, long waitNs, long latestNs, CompletableFuture<Boolean> isSlow) {
+            CompletableFuture<Boolean> timer =
+                    new CompletableFuture<Boolean>().completeOnTimeout(true, waitNs, TimeUnit.NANOSECONDS);
+            isSlow.whenComplete((_, _) -> timer.cancel(false));
+            timer.thenRun(() -> {
+                long nowNs = System.nanoTime();
+                long moreNs = Math.min(succeededNs.get(member) + TRY_NEXT_AFTER.toNanos() - nowNs, latestNs - nowNs);
+                if (moreNs > 0) {
+                    watch(member, moreNs, latestNs, isSlow);
+                } else {
+                    isSlow.complete(true);
+                }
+            });
         }
 
         /** It may run on any thread, so whatever fails, the token's supplier included, ends in the future. */
@@ -235,11 +271,18 @@ public final class ApiClient implements Operations, AutoCloseable {
         }
     }
 
+    private static long pauseMs(Problem problem) {
+        return problem == Problem.OVERLOADED
+                ? PAUSE_AFTER_OVERLOAD.toMillis()
+                        + ThreadLocalRandom.current().nextLong(JITTER_AFTER_OVERLOAD.toMillis())
+                : PAUSE_AFTER_FAILURE.toMillis();
+    }
+
     private static Window.Outcome outcome(long sentNs, @Nullable Throwable failure) {
         if (failure != null) {
             return Window.Outcome.NO_ANSWER;
         }
-        return System.nanoTime() - sentNs < TRY_NEXT_AFTER.toNanos() ? Window.Outcome.PROMPT : Window.Outcome.SLOW;
+        return System.nanoTime() - sentNs < LONGEST_CALL.toNanos() ? Window.Outcome.PROMPT : Window.Outcome.SLOW;
     }
 
     private static String describe(Throwable failure) {

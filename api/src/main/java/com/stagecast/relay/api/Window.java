@@ -18,7 +18,7 @@ final class Window {
     private double size = LEAST;
     private int open;
 
-    /** A slow answer may be a hand-off's, so a whole window of those earns one more connection. */
+    /** A slow member must not get more handshakes for it, so only a whole window of slow answers earns one more connection. */
     enum Outcome {
         PROMPT,
         SLOW,

@@ -43,7 +43,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -449,6 +451,41 @@ class ApiTest {
             client = new ApiClient(List.of(urlOf(hangs), urlOf(babbles), registry.url()), registry::adminToken, null);
 
             assertThat(ok(new Write.CreateRoom("final")).name()).isEqualTo("final");
+        }
+    }
+
+    @Test
+    void sendsNoCopyOfALongCallWhileItsMemberFinishesOthers() throws Exception {
+        Response made = Response.of(201, Json.MEDIA_TYPE, Json.write(ok(new Write.CreateRoom("final"))));
+        CompletableFuture<Response> held = new CompletableFuture<>();
+        CountDownLatch isHeld = new CountDownLatch(1);
+        AtomicInteger copies = new AtomicInteger();
+        try (HttpServer far = serve("/v1/rooms", request -> {
+                    if (request.header(Endpoints.REQUEST_ID_HEADER).equals("long")) {
+                        isHeld.countDown();
+                        return held;
+                    }
+                    return made.now();
+                });
+                HttpServer other = serve("/v1/rooms", request -> {
+                    copies.addAndGet(request.header(Endpoints.REQUEST_ID_HEADER).equals("long") ? 1 : 0);
+                    return new CompletableFuture<>();
+                })) {
+            client.close();
+            client = new ApiClient(List.of(urlOf(far), urlOf(other)), registry::adminToken, null);
+            ok(new Write.CreateRoom("final"));
+
+            CompletableFuture<Answer<RoomInfo>> answer = new CompletableFuture<>();
+            long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(1100);
+            client.call("long", new Write.CreateRoom("final"), answer::complete);
+            isHeld.await();
+            while (System.nanoTime() < untilNs) {
+                ok(new Write.CreateRoom("final"));
+            }
+            held.complete(made);
+
+            assertThat(answer.get()).isInstanceOf(Answer.Ok.class);
+            assertThat(copies).hasValue(0);
         }
     }
 

@@ -32,7 +32,9 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -307,9 +309,14 @@ public final class HostRun implements Premises {
         SafeFiles.writePublic(dir.clusterFile(), file.toToml());
     }
 
-    /** By the address as the host list writes it, which is what the certificates name. */
+    /**
+     * By the address as the host list writes it, which is what the certificates name. A client stays with the first that
+     * answers, so the hosts begin at different ones, as a backend's servers should.
+     */
     private List<URI> apiUrls(Layout layout) {
-        return layout.nodes(Role.REGISTRY, "").stream()
+        List<Node> members = new ArrayList<>(layout.nodes(Role.REGISTRY, ""));
+        Collections.rotate(members, plan.hosts().hosts().indexOf(self));
+        return members.stream()
                 .map(node -> {
                     String host = plan.hosts().host(node.machine()).address();
                     int port = NodeConfig.of(node)
