@@ -122,7 +122,7 @@ final class ToLeader implements Calls.Leader {
 
     long onTick(long nowNs, int openCalls) {
         if (!offers.isEmpty() && nowNs >= offerAtNs) {
-            offerAtNs = nowNs + Math.min(LONGEST_GATHER_NS, openCalls * GATHER_NS_PER_OPEN_CALL);
+            offerAtNs = nowNs + Math.min(longestGatherNs(), openCalls * GATHER_NS_PER_OPEN_CALL);
             offers.flush();
         }
         if (!refusals.isEmpty() && nowNs >= refuseAtNs) {
@@ -165,8 +165,12 @@ final class ToLeader implements Calls.Leader {
     private void send(Link member, Consumer<Writer> write) {
         boolean beginsNext = offers.add(member, write);
         if (beginsNext) {
-            offerAtNs = env.nowNs() + LONGEST_GATHER_NS;
+            offerAtNs = env.nowNs() + longestGatherNs();
         }
+    }
+
+    private long longestGatherNs() {
+        return mesh.registryDistance().gatherNs(LONGEST_GATHER_NS);
     }
 
     @Override

@@ -15,8 +15,10 @@ import com.stagecast.relay.protocol.wire.Timing;
  * cell of any size. Each report keeps its own time, so to the barrier this is only a slower link.
  */
 final class CellReport {
-    /** A few hand-offs pass at once. Under a stream of them, each room server sends this often. */
-    private static final Allowance.Rate NEWS = new Allowance.Rate(10 * Timing.MS, 60 * Timing.MS);
+    /** A few hand-offs pass at once. Under a stream of them, a room server near the registry sends this often. */
+    private static final long NEWS_EVERY_NS = 10 * Timing.MS;
+
+    private static final int NEWS_AT_ONCE = 6;
 
     /** Within what the registry allows a regular report to be late. */
     private static final long REGULAR_WAIT_NS = 30 * Timing.MS;
@@ -45,7 +47,7 @@ final class CellReport {
         sendAtNs = Math.min(sendAtNs, nowNs + REGULAR_WAIT_NS);
         if (version > before) {
             hasNews = true;
-            sendAtNs = Math.min(sendAtNs, before < urgentVersion ? nowNs : spentUntilNs - NEWS.burstNs());
+            sendAtNs = Math.min(sendAtNs, before < urgentVersion ? nowNs : spentUntilNs - news().burstNs());
         }
     }
 
@@ -53,11 +55,17 @@ final class CellReport {
     long onTick(long nowNs) {
         if (nowNs >= sendAtNs) {
             batches.flush();
+            Allowance.Rate news = news();
             spentUntilNs =
-                    hasNews && !NEWS.isSpent(spentUntilNs, nowNs) ? NEWS.spend(spentUntilNs, nowNs) : spentUntilNs;
+                    hasNews && !news.isSpent(spentUntilNs, nowNs) ? news.spend(spentUntilNs, nowNs) : spentUntilNs;
             hasNews = false;
             sendAtNs = Long.MAX_VALUE;
         }
         return sendAtNs;
+    }
+
+    private Allowance.Rate news() {
+        long everyNs = mesh.registryDistance().gatherNs(NEWS_EVERY_NS);
+        return new Allowance.Rate(everyNs, NEWS_AT_ONCE * everyNs);
     }
 }

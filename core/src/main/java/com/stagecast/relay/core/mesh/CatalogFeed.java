@@ -171,7 +171,7 @@ public final class CatalogFeed {
         currency.setLeads(leads);
     }
 
-    /** For a broker: names its parent in the {@link CatalogTree}. */
+    /** Names its parent in the {@link CatalogTree}. */
     void prefer(@Nullable Link parent, long now) {
         sources.prefer(parent, now);
     }

@@ -70,6 +70,8 @@ public final class Mesh implements Machine {
     private final WallClocks wallClocks;
     private final Histories histories;
     private final Hearing hearing;
+    private final RegistryDistance registryDistance = new RegistryDistance();
+    private final CatalogTree tree;
     private final LevelCheck levels;
     private final boolean judgesSilence;
     private final NodeGauges unreachable;
@@ -114,6 +116,7 @@ public final class Mesh implements Machine {
         wallClocks = new WallClocks(env, context.self(), links.values());
         clock = new ClusterClock(env, context.self().name(), role, feed.catalog());
         histories = new Histories(role, feed.catalog());
+        tree = new CatalogTree(context.self(), role, this);
         levels = new LevelCheck(context, role, feed.catalog(), links.values());
         feed.watch(change -> {
             if (change.entry() == null || change.entry() instanceof Level) {
@@ -164,6 +167,10 @@ public final class Mesh implements Machine {
     /** For the registry and the directories. The roles on the frame path do not pay for it. */
     public Hearing hearing() {
         return hearing;
+    }
+
+    public RegistryDistance registryDistance() {
+        return registryDistance;
     }
 
     public void on(Topic topic, Handler handler) {
@@ -456,9 +463,9 @@ public final class Mesh implements Machine {
                         .forEach(member -> dial(link, member));
             }
         }
-        if (role == Role.BROKER) {
-            String parent = CatalogTree.parentOf(context.self(), catalog());
-            feed.prefer(parent == null ? null : link(parent, Role.BROKER), now);
+        registryDistance.review(links(Role.REGISTRY));
+        if (Topology.follows(role, Role.REGISTRY)) {
+            feed.prefer(tree.parent(now), now);
         }
         env.counters()
                 .get("links_up")

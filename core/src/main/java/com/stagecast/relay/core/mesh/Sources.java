@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A source that brings only what another has brought is told to send just its version. One whose version stays ahead is asked
  * for entries again. So the quickest source comes to be the only one, and a dead one is replaced without being detected.
- * A broker goes back from that one to its parent in the {@link CatalogTree}.
+ * A role goes back from that one to its parent in the {@link CatalogTree}.
  */
 final class Sources {
     /** How long an entry that is known to exist may take to come by itself. */
@@ -89,11 +89,12 @@ final class Sources {
         }
     }
 
-    /** Makes the parent, if it is well, the only source that sends entries. A broker with none lets the registry compete again. */
+    /** Makes the parent, if it is well, the only source that sends entries. A role with none lets the registry compete again. */
     void prefer(@Nullable Link newParent, long now) {
         tryParentAtNs = newParent == parent ? tryParentAtNs : now;
+        boolean wasFedByParent = chosen != null && (chosen.role() == Role.BROKER || chosen == parent);
         parent = newParent;
-        if (newParent == null && chosen != null && chosen.role() == Role.BROKER && now >= tryParentAtNs) {
+        if (newParent == null && wasFedByParent && now >= tryParentAtNs) {
             tryParentAtNs = now + TRY_PARENT_EVERY_NS;
             links.stream()
                     .filter(link -> link.role() == Role.REGISTRY && link.leads)

@@ -1,5 +1,6 @@
 package com.stagecast.relay.media.broker;
 
+import com.stagecast.relay.core.Allowance;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
@@ -30,6 +31,7 @@ final class Filing {
     private final SequencedSet<Numbering> unsettled = new LinkedHashSet<>();
     private final Set<Numbering> unsent = new LinkedHashSet<>();
     private long againAtNs;
+    private long spentUntilNs;
 
     /** The catalog's version when this run first caught up. */
     private long firstVersion = Long.MAX_VALUE;
@@ -50,7 +52,7 @@ final class Filing {
         });
     }
 
-    /** Sends it in this turn, and again until it is {@linkplain Numbering#isSettled settled}. */
+    /** Sends it soon, and again until it is {@linkplain Numbering#isSettled settled}. */
     void send(Numbering numbering) {
         if (unsettled.add(numbering)) {
             unsent.add(numbering);
@@ -75,6 +77,11 @@ final class Filing {
             }
         }
         if (!unsent.isEmpty()) {
+            Allowance.Rate sends = SpeakerCheckpoint.pace(mesh.registryDistance(), 0);
+            if (sends.isSpent(spentUntilNs, nowNs)) {
+                return spentUntilNs - sends.burstNs();
+            }
+            spentUntilNs = sends.spend(spentUntilNs, nowNs);
             SpeakerCheckpoint.send(
                     unsent.stream().map(Numbering::toFile).toList(),
                     message -> Mesh.leadersAmong(mesh.links(Role.REGISTRY)).forEach(member -> member.send(message)));

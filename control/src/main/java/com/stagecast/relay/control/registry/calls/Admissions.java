@@ -14,7 +14,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
  * The leader begins a write only while those before it are getting through the log and out to the cells. Main rooms and changes
@@ -29,6 +29,9 @@ public final class Admissions {
     /** A main room's hand-off waits in the socket about five times. */
     private static final long LONGEST_LAG_NS = 20 * Timing.MS;
 
+    /** A copy that comes this soon after its call was applied has crossed the log's entry on its way. */
+    private static final long CROSSING_NS = 500 * Timing.MS;
+
     private final Env env;
     private final Catalog catalog;
     private final Spread spread;
@@ -42,17 +45,14 @@ public final class Admissions {
      */
     private final SequencedMap<Long, Long> begunNs = new LinkedHashMap<>();
 
+    private final SequencedMap<Long, Long> appliedNs = new LinkedHashMap<>();
     private long knownToCells;
 
     private record Share(InFlight inFlight, Intake intake) {
-        static Share of(Env env, BooleanSupplier keepsUp) {
+        /** @param mayJoin takes the number of writes that are open */
+        static Share of(Env env, IntPredicate mayJoin) {
             InFlight inFlight = new InFlight(env, LEAST_WRITES_AT_ONCE, SLACK_NS);
-            return new Share(
-                    inFlight,
-                    new Intake(
-                            env,
-                            () -> inFlight.hasRoom()
-                                    && (keepsUp.getAsBoolean() || inFlight.size() < LEAST_WRITES_AT_ONCE)));
+            return new Share(inFlight, new Intake(env, () -> inFlight.hasRoom() && mayJoin.test(inFlight.size())));
         }
     }
 
@@ -62,10 +62,13 @@ public final class Admissions {
         this.env = env;
         catalog = mesh.catalog();
         this.spread = spread;
-        main = Share.of(env, () -> true);
+        main = Share.of(env, _ -> true);
         // The answers to the work in hand come by the socket, so more work would only put them further behind.
         // A few writes always go on, so a leader that is behind for another reason is slow and not dead.
-        standard = Share.of(env, () -> mesh.hearing().lagNs() < LONGEST_LAG_NS);
+        standard = Share.of(
+                env,
+                open -> mesh.hearing().lagNs() < LONGEST_LAG_NS
+                        || open < mesh.registryDistance().scale(LEAST_WRITES_AT_ONCE));
     }
 
     /** Whether a write may use what is kept from small rooms. */
@@ -78,13 +81,19 @@ public final class Admissions {
         };
     }
 
-    /** Runs one of the two, now or later. A copy of a call that has begun adds no load, and may stand for one that was lost. */
+    /**
+     * Runs one of the two, now or later. A copy of a call that has begun adds no load, and may stand for one that was lost.
+     * For a copy of one that has just been applied it runs neither, since the log is bringing its member the result.
+     */
     public void admit(Command.Call call, Runnable begin, Runnable refuse) {
-        Share share = hasPriority(catalog, call.write()) ? main : standard;
+        if (appliedNs.containsKey(call.nonce())) {
+            return;
+        }
         if (begunNs.containsKey(call.nonce())) {
             begin.run();
             return;
         }
+        Share share = hasPriority(catalog, call.write()) ? main : standard;
         Runnable counted = () -> {
             begunNs.put(call.nonce(), env.nowNs());
             share.inFlight().onBegun(call.nonce());
@@ -95,6 +104,9 @@ public final class Admissions {
     }
 
     public void onApplied(long nonce) {
+        if (begunNs.containsKey(nonce)) {
+            appliedNs.putIfAbsent(nonce, env.nowNs());
+        }
         InFlight inFlight = (main.inFlight().has(nonce) ? main : standard).inFlight();
         if (catalog.version() <= knownToCells) {
             inFlight.onCutShort(nonce);
@@ -122,9 +134,14 @@ public final class Admissions {
     }
 
     public long onTick(long nowNs) {
-        while (!begunNs.isEmpty() && nowNs - begunNs.firstEntry().getValue() > Calls.WRITE_TIMEOUT_NS) {
-            begunNs.pollFirstEntry();
-        }
+        forgetBefore(begunNs, nowNs - Calls.WRITE_TIMEOUT_NS);
+        forgetBefore(appliedNs, nowNs - CROSSING_NS);
         return Math.min(main.intake().onTick(nowNs), standard.intake().onTick(nowNs));
+    }
+
+    private static void forgetBefore(SequencedMap<Long, Long> timesNs, long ns) {
+        while (!timesNs.isEmpty() && timesNs.firstEntry().getValue() < ns) {
+            timesNs.pollFirstEntry();
+        }
     }
 }

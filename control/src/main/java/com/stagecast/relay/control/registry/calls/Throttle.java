@@ -28,7 +28,9 @@ public final class Throttle {
     public static final String WHY =
             "the registry has more writes than it can finish. Send this one again later, under the same key";
 
+    /** Within one region. */
     private static final int LEAST_ROOMS = 32;
+
     private static final double GROWTH_PER_CALL = 1.0 / 16;
     private static final long LASTS_NS = Timing.SECOND;
 
@@ -103,7 +105,7 @@ public final class Throttle {
     void onRefused(String room) {
         if (callsByRoom.getOrDefault(room, 0) == 1) {
             double limit = env.nowNs() < untilNs ? mostRooms : callsByRoom.size();
-            mostRooms = Math.max(LEAST_ROOMS, limit - 1);
+            mostRooms = Math.max(mesh.registryDistance().scale(LEAST_ROOMS), limit - 1);
             untilNs = env.nowNs() + LASTS_NS;
         }
         forget(room);

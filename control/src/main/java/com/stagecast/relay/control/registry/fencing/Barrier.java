@@ -17,6 +17,7 @@ import com.stagecast.relay.core.fence.FenceMessage;
 import com.stagecast.relay.core.mesh.ClusterClock;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.mesh.RegistryDistance;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -56,10 +57,12 @@ public final class Barrier {
     /** The more barriers are open, the longer news is gathered, so that each broker gets few datagrams. */
     private static final long GATHER_NS_PER_RUN = 20_000;
 
+    /** Within one region. */
     private static final long LONGEST_GATHER_NS = 10 * Timing.MS;
 
     private final Env env;
     private final ClusterClock clock;
+    private final RegistryDistance distance;
     private final RegistryState state;
     private final Catalog catalog;
     private final Fences fences;
@@ -95,6 +98,7 @@ public final class Barrier {
             Proposer proposer) {
         this.env = env;
         clock = mesh.clock();
+        distance = mesh.registryDistance();
         this.state = state;
         this.catalog = state.catalog();
         this.fences = state.fences();
@@ -230,7 +234,7 @@ public final class Barrier {
             nextNs = now;
         }
         if (toBrokers.flush()) {
-            gatherUntilNs = now + Math.min(LONGEST_GATHER_NS, (runs.size() - 1) * GATHER_NS_PER_RUN);
+            gatherUntilNs = now + Math.min(distance.gatherNs(LONGEST_GATHER_NS), (runs.size() - 1) * GATHER_NS_PER_RUN);
         }
         return nextNs;
     }

@@ -29,8 +29,8 @@ import java.util.stream.Stream;
  * answer goes to both of the room's brokers, since a source may have reached only one.
  */
 public final class CheckpointKeeper {
-    /** Each hand-off brings four answers. A few go at once, and a stream of them shares datagrams. */
-    private static final Allowance.Rate SENDS = new Allowance.Rate(10 * Timing.MS, 200 * Timing.MS);
+    /** Each hand-off brings four answers, so they share datagrams even within one region. */
+    private static final long LEAST_GATHER_NS = 10 * Timing.MS;
 
     private final Mesh mesh;
     private final RegistryState state;
@@ -67,14 +67,15 @@ public final class CheckpointKeeper {
 
     /** Returns when to call again. */
     public long onTick(long nowNs) {
-        if (!asked.isEmpty() && !SENDS.isSpent(spentUntilNs, nowNs)) {
-            spentUntilNs = SENDS.spend(spentUntilNs, nowNs);
+        Allowance.Rate sends = SpeakerCheckpoint.pace(mesh.registryDistance(), LEAST_GATHER_NS);
+        if (!asked.isEmpty() && !sends.isSpent(spentUntilNs, nowNs)) {
+            spentUntilNs = sends.spend(spentUntilNs, nowNs);
             if (leadsWithWholeLog.getAsBoolean()) {
                 answer();
             }
             asked.clear();
         }
-        return asked.isEmpty() ? Long.MAX_VALUE : spentUntilNs - SENDS.burstNs();
+        return asked.isEmpty() ? Long.MAX_VALUE : spentUntilNs - sends.burstNs();
     }
 
     /** With what the log has now, so an answer is no older for having waited. */
