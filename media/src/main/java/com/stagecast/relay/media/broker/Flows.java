@@ -42,6 +42,7 @@ final class Flows {
     private final BrokerRecordings recordings;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<String, List<Flow>> byRoomName = new LinkedHashMap<>();
+    private final Strain strain;
     private final Counter shed;
     private final Counter malformed;
     private final Mesh mesh;
@@ -60,7 +61,16 @@ final class Flows {
     private record Shard(Forwarder forwarder, Mailbox mailbox) {}
 
     /** With one thread, the only forwarder shares the hub's. */
-    Flows(Env env, int threads, Mesh mesh, Lane lane, Lease lease, Publisher bridges, BrokerRecordings recordings) {
+    Flows(
+            Env env,
+            int threads,
+            Mesh mesh,
+            Lane lane,
+            Lease lease,
+            Publisher bridges,
+            BrokerRecordings recordings,
+            Strain strain) {
+        this.strain = strain;
         this.env = env;
         this.mesh = mesh;
         this.catalog = mesh.catalog();
@@ -230,6 +240,12 @@ final class Flows {
         }
 
         @Override
+        public void onShed(Flow flow, Address from, long nowNs) {
+            flow.onShed(from, nowNs);
+            strain.onShed(flow);
+        }
+
+        @Override
         public long lingerNs() {
             return lingerNs
                     * Math.min(
@@ -262,7 +278,7 @@ final class Flows {
         private void drop(@Nullable Flow flow, Address from, long nowNs) {
             shed.increment();
             if (flow != null) {
-                flow.onShed(from, nowNs);
+                onShed(flow, from, nowNs);
             }
         }
     }

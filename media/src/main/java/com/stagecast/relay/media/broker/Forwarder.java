@@ -45,6 +45,8 @@ final class Forwarder implements Machine {
 
         void onHole(Connection connection, long first, long last);
 
+        void onShed(Flow flow, Address from, long nowNs);
+
         long lingerNs();
     }
 
@@ -82,7 +84,7 @@ final class Forwarder implements Machine {
             gather(nowNs);
         }
         if (flow != null && triage.sheds(flow.patienceNs, nowNs)) {
-            flow.onShed(from, nowNs);
+            hub.onShed(flow, from, nowNs);
         } else if (flow == null || !take(flow, from, datagram, nowNs)) {
             hub.onDatagram(flow, from, datagram.wrap(datagram.array(), length));
         }
