@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * What a host says of itself, beside what its clients saw.
  *
- * @param clockErrorNs the most by which its clock can have differed from the reference, at the start or the end
+ * @param clockErrorNs the most by which its clock can have differed from the reference
  * @param silences when it could not reach the reference host
  * @param stalls when it stood still, during the scenario
  * @param played false if it came back from a power cut, and only ran its nodes

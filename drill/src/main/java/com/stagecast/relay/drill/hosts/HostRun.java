@@ -227,9 +227,11 @@ public final class HostRun implements Premises {
                     "the reference clock on " + plan.allotment().director().name()
                             + " does not answer; it must run the same plan with the same start");
         }
-        director.setZero(first.zeroNs());
+        ClockKeeper keeper = new ClockKeeper(director, first, this::errorNs);
         long leadNs = Player.leadNs(plan.scenario());
         long overNs = leadNs + plan.scenario().runNs();
+        clock.forget();
+        keepClock(clock, keeper, overNs);
         HostMeter meter;
         List<Span> stalls;
         try (StallWatch watch = new StallWatch(director::nowNs)) {
@@ -252,11 +254,21 @@ public final class HostRun implements Premises {
         while (director.nowNs() < untilNs && !isGood(clock.best())) {
             pause();
         }
-        // A host that stays cut off has no clients, so its first reading is all that matters.
-        Reading last = Objects.requireNonNullElse(clock.best(), first);
-        long errorNs = Math.max(errorNs(first), Math.abs(last.zeroNs() - first.zeroNs()) + errorNs(last));
+        // A host that stays cut off has no clients, so its earlier readings are all that matters.
+        long errorNs = keeper.errorNs(clock.best());
         return new HostLog(
                 self.name(), startMs, runId(), errorNs, clock.silences(first.zeroNs()), stalls, meter.samples(), true);
+    }
+
+    private void keepClock(HostClock clock, ClockKeeper keeper, long untilNs) {
+        director.at(director.nowNs() + ClockKeeper.INTERVAL_NS, () -> {
+            if (director.nowNs() < untilNs) {
+                if (keeper.offer(clock.best())) {
+                    clock.forget();
+                }
+                keepClock(clock, keeper, untilNs);
+            }
+        });
     }
 
     /** After a power cut the host has lost its part of the play, but its nodes must come back. */

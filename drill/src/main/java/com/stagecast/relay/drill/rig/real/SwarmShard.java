@@ -63,7 +63,6 @@ public final class SwarmShard implements Shard, AutoCloseable {
     @Override
     public Device open(long seed, LinkModel link, long wallOffsetMs, Device.Watcher watcher) {
         used = true;
-        stepClock.set();
         return new LinkedDevice(new SwarmPort(), stepClock, seed, link, wallOffsetMs, watcher);
     }
 
@@ -112,17 +111,33 @@ public final class SwarmShard implements Shard, AutoCloseable {
 
     /** The drill's clock, which stands still whenever the swarm's does. */
     private final class StepClock implements Timer {
-        private long aheadNs = Long.MIN_VALUE;
+        /** The drill's clock may be following another host's. */
+        private static final long SET_EVERY_NS = 100 * Timing.MS;
 
-        /** A pause between the two readings would set it behind, so the best of all tries counts. */
-        void set() {
-            long drillNs = clock.nowNs();
-            aheadNs = Math.max(aheadNs, drillNs - swarm.nowNs());
-        }
+        private static final int TRIES = 3;
+
+        private long aheadNs;
+        private long setAtNs = Long.MIN_VALUE;
+        private long latestNs = Long.MIN_VALUE;
 
         @Override
         public long nowNs() {
-            return swarm.stepNs() + aheadNs;
+            long stepNs = swarm.stepNs();
+            if (stepNs >= setAtNs) {
+                setAtNs = stepNs + SET_EVERY_NS;
+                set();
+            }
+            latestNs = Math.max(latestNs, stepNs + aheadNs);
+            return latestNs;
+        }
+
+        /** A pause between the two readings would set it behind, so the best of several tries counts. */
+        private void set() {
+            aheadNs = Long.MIN_VALUE;
+            for (int i = 0; i < TRIES; i++) {
+                long drillNs = clock.nowNs();
+                aheadNs = Math.max(aheadNs, drillNs - swarm.nowNs());
+            }
         }
 
         @Override
