@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** A broker that answers the registry, but has time for only a third of its audio. */
 @Slow
 class SlowBrokerTest {
-    private static final int ROOMS = 24;
+    private static final int ROOMS = 60;
     private static final int FRAMES_A_SECOND = 50 * ROOMS;
 
     private final Stage stage = new Stage(1);
@@ -53,7 +53,6 @@ class SlowBrokerTest {
         slowDown(spare.node());
         long afterSlowingNs = timeUntilItCarries(stage.cluster.node(first.name()));
 
-        System.out.println("PLANT " + afterDeathNs / MS + " " + afterSlowingNs / MS);
         assertThat(afterSlowingNs).isLessThanOrEqualTo(afterDeathNs);
         assertThat(deposals()).isOne();
         assertThat(stage.longestGapMs()).isLessThanOrEqualTo(100);
