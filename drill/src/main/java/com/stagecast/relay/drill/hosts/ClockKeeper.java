@@ -2,7 +2,6 @@ package com.stagecast.relay.drill.hosts;
 
 import com.stagecast.relay.drill.hosts.HostClock.Reading;
 import com.stagecast.relay.drill.rig.real.Director;
-import com.stagecast.relay.protocol.wire.Timing;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 

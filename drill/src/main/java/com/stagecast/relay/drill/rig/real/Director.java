@@ -43,7 +43,9 @@ public final class Director implements Timer {
     public void slewTo(long nanoTime) {
         long fromNs = zeroNs();
         slew = new Slew(
-                fromNs, fromNs + Math.clamp(nanoTime - fromNs, -LONGEST_STEP_NS, LONGEST_STEP_NS), System.nanoTime() + Timing.SECOND);
+                fromNs,
+                fromNs + Math.clamp(nanoTime - fromNs, -LONGEST_STEP_NS, LONGEST_STEP_NS),
+                System.nanoTime() + Timing.SECOND);
     }
 
     @Override
