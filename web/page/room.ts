@@ -9,7 +9,9 @@ import {
   type Status,
 } from "../src/index.js";
 import { isOnStage } from "../src/monitor.js";
+import { Audience } from "./audience.js";
 import { Backstage, type Pass } from "./backstage.js";
+import { element, show } from "./elements.js";
 import { rememberedName } from "./identity.js";
 import { readInvitation } from "./invitation.js";
 import { LevelMeter } from "./level.js";
@@ -83,6 +85,8 @@ let wantsSilence = false;
 let outdatesProblem: ((status: Status) => boolean) | undefined;
 const news = { listen: new RouteNews(true), speak: new RouteNews(false) };
 
+const audience = new Audience(() => listener, render);
+
 const presses = { onPress: clearProblem, onChange: render, onProblem: showProblem };
 const listening = new Toggle(
   element("listen"),
@@ -94,15 +98,6 @@ const speaking = new Toggle(
   { labels: ["Take the floor", "Leave the floor"], isOn: () => turn !== undefined, start: speak, stop: stopSpeaking },
   presses,
 );
-
-function element<T extends HTMLElement>(id: string): T {
-  return document.getElementById(id) as T;
-}
-
-/** Leaves unchanged text alone, which a screen reader would otherwise read out again. */
-function show(id: string, text: string): void {
-  if (element(id).textContent !== text) element(id).textContent = text;
-}
 
 function showProblem(error: unknown, isOutdatedBy?: typeof outdatesProblem): void {
   refusal = error instanceof RelayError ? error.reason : "";
@@ -145,6 +140,7 @@ function render(): void {
   show("standby", status ? (status.standby ? "Ready" : "None") : "–");
   element("latency-row").hidden = turn !== undefined && !listener;
   if (hasRoomEnded && !client) element("buttons").hidden = element("name-field").hidden = true;
+  audience.render(turn !== undefined);
   nameInput.readOnly = client !== undefined;
   show(
     "voices",
@@ -174,6 +170,7 @@ function tendMonitor(status: Status | undefined): void {
 /** A client that its standby carries counts as connected, though no server is in touch to confirm that. */
 function stateOf(client: Listener | Speaker | undefined): ConnectionState {
   if (!client) return listening.isStarting || speaking.isStarting ? "connecting" : "ended";
+  if (client === listener && listener.playsOut) return "connected";
   return client.state === "connected" && !client.status ? "reconnecting" : client.state;
 }
 
@@ -186,7 +183,7 @@ function headline(state: ConnectionState, status: Status | undefined): Headline 
 
 function notice(state: ConnectionState, status: Status | undefined): string {
   if (isPrompting) return PROMPTING;
-  if (state === "ended") return "";
+  if (state === "ended" || listener?.playsOut) return "";
   if (isVoice && !wantsSilence && monitor?.state === "ended" && !listener) return NO_MONITOR;
   if (status && turn) return status.onAir ? news.speak.text : speakersNotice(status);
   if (status && speakersPass && isWanted(status) && !speaking.isStarting) return WANTED_ON_AIR;
@@ -243,7 +240,13 @@ async function listen(): Promise<void> {
     talking = participants;
     render();
   };
-  listener = new Listener({ ...pass, ...events, onTalking, onStream: (stream) => heard.watch(stream) });
+  listener = new Listener({
+    ...pass,
+    ...events,
+    ...audience.begin(),
+    onTalking,
+    onStream: (stream) => heard.watch(stream),
+  });
 }
 
 function stopListening(): void {

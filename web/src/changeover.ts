@@ -1,7 +1,7 @@
 import { MAX_AGE_MS } from "./gate.js";
+import { TICKS_PER_MS } from "./lag.js";
 import type { Link } from "./link.js";
 
-const TICKS_PER_MS = 48;
 const LOOK_MS = 10;
 
 /** How far behind the new link must be. An element needs some of it to start, and a packet's position is known to 10 ms. */

@@ -116,6 +116,11 @@ export abstract class Keeper {
     former.close();
   }
 
+  /** The relay has ended the session. The client ends when `end` is called, unless it has ended by then. */
+  protected finish(_cause: RelayError, end: () => void): void {
+    end();
+  }
+
   /** Called when the current link stops playing. */
   protected onLost(_link: Link, _cause: RelayError): void {}
 
@@ -148,7 +153,7 @@ export abstract class Keeper {
       if (isFinal && trouble.blamesToken && this.#current?.plays) await this.#current.silent;
       if (isOver()) return;
       const next = refusal ? this.onRefused(refusal, isFinal) : isFinal ? "end" : "retry";
-      if (next === "end") return this.#end(trouble);
+      if (next === "end") return this.finish(trouble, () => this.#end(trouble));
 
       failures = refusal ? failures + 1 : 0;
       elsewhere = elsewhere ? undefined : trouble.elsewhere;

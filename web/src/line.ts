@@ -1,5 +1,8 @@
+import type { SendResult } from "./outbox.js";
 import { RelayError } from "./relay-error.js";
+import type { Manifest, MessageText } from "./room-message.js";
 import { ServerClock } from "./server-clock.js";
+import type { SignalsAnswer } from "./signaller.js";
 import { sleep } from "./sleep.js";
 
 /** The server speaks every second. */
@@ -43,6 +46,9 @@ export interface Status {
   packets?: number;
   /** For one too: the RTP timestamp, less its time on the speaker's clock, which is the same at every server. */
   rtpOffset?: number;
+  /** For one that takes messages: the timestamp of sound that is captured at `sentMs`, and the base URL of its standby. */
+  rtpNow?: number;
+  standbyUrl?: string | null;
   /** Whether another server would carry on unasked if this one died. */
   standby: boolean;
   /** Whether to connect again, because the server is being drained or reaches no broker, or to get a standby. */
@@ -70,7 +76,17 @@ export function newestGrant(status: Status): number {
   return status.handOff?.grant ?? status.grant;
 }
 
+/** What a server says of a room's messages, reactions and hands, to a client that has asked. */
+export type News =
+  | MessageText
+  | Manifest
+  | { type: "listeners"; count: number }
+  | { type: "reactions"; totals: Record<string, number> }
+  | (SignalsAnswer & { type: "signals" })
+  | { type: "sent"; grant: number; number: number; result: SendResult };
+
 type Message =
+  | News
   | (Status & { type: "status"; asked: string; heardMs: number; sentMs: number; slackMs?: number })
   | { type: "receipt"; receipt: string }
   | { type: "answer"; sdp: string; session: string }
@@ -94,6 +110,10 @@ export interface LineEvents {
   onYield?(): void;
   /** The server asks what the listener has got lately. */
   onSurvey?(): void;
+  /** Called only once the server's clock is known. Any `type` may come. */
+  onNews?(news: News): void;
+  /** A status has come. What is ordered now reaches the server before it ends the listener's earlier seat. */
+  onAnswering?(): void;
   onEnded(error: RelayError): void;
 }
 
@@ -116,6 +136,7 @@ export class Line {
   #slackMs = 0;
   /** Most of a listener's statuses leave these out. */
   #otherMachines: string[] | undefined;
+  #undated: News[] = [];
   #watchdog: ReturnType<typeof setTimeout> | undefined;
 
   constructor(url: URL, greeting: Greeting, events: LineEvents, standsBy = false) {
@@ -162,13 +183,14 @@ export class Line {
   /** docs/protocol-web.md says what each order does. */
   order(
     what:
+      | "take"
       | "cover"
       | "beacons"
       | "leave"
       | `grant ${number}`
       | `show ${string}`
       | `quality ${string}`
-      | `stuck ${string}`,
+      | `${"stuck" | "resend" | "message" | "signals"} ${string}`,
   ): void {
     if (this.#isGreeted) this.#socket.send(`!${what}`);
   }
@@ -178,7 +200,9 @@ export class Line {
     this.#holdsAnswer = true;
     void moment.then(() => {
       this.#holdsAnswer = false;
-      if (this.#messages > 0 && this.#socket.readyState === WebSocket.OPEN) this.#ask();
+      if (this.#messages === 0 || this.#socket.readyState !== WebSocket.OPEN) return;
+      this.#events.onAnswering?.();
+      this.#ask();
     });
   }
 
@@ -237,12 +261,21 @@ export class Line {
     } else if (message.type === "status") {
       this.clock.onAnswer(Number(message.asked), message.heardMs, message.sentMs);
       this.#slackMs = message.slackMs ?? 0;
+      if (!this.#holdsAnswer) this.#events.onAnswering?.();
       // Asking in reply, rather than on a timer, goes on working in a background tab.
       if (this.#statuses++ % this.#asksEvery === 0 && !this.#holdsAnswer) this.#ask();
       this.#watch(this.#patienceMs);
       this.#otherMachines = message.otherMachines ?? this.#otherMachines;
       this.#events.onStatus({ ...message, otherMachines: this.#otherMachines });
+      for (const news of this.#undated.splice(0)) this.#onNews(news);
+    } else {
+      this.#onNews(message as News);
     }
+  }
+
+  #onNews(news: News): void {
+    if (this.clock.ageMs(0) === Infinity) this.#undated.push(news);
+    else if (this.#socket.onmessage) this.#events.onNews?.(news);
   }
 
   #ask(): void {

@@ -1,4 +1,5 @@
-import { type Greeting, Line, type Status } from "./line.js";
+import { type Greeting, Line, type News, type Status } from "./line.js";
+import type { MessageStandby } from "./message-standby.js";
 import { emptyReading, type Reading } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 import type { ServerClock } from "./server-clock.js";
@@ -30,16 +31,22 @@ export class Link {
   line: Line | undefined;
   /** Whether a WebRTC listener was given a second address, which it may or may not reach. */
   standbyOffered = false;
+  /** A WebRTC listener's way to get messages from there. */
+  standby: MessageStandby | undefined;
   /** What a listener hears. */
   stream: MediaStream | undefined;
   /** Where that comes from, on WebRTC. */
   receiver: RTCRtpReceiver | undefined;
   /** That of the last status which had one. It outlives the server, since a standby stamps its packets alike. */
   rtpOffset: number | undefined;
+  /** One timestamp of that stream, and when its sound was captured, in local time. It outlives the server too. */
+  rtpClock: { timestamp: number; capturedMs: number } | undefined;
   latencyMs: () => Promise<number | undefined> = async () => undefined;
 
   takeReading: () => Promise<Reading> = async () => emptyReading();
   onSurvey: (line: Line) => void = () => {};
+  onNews: (news: News, line: Line) => void = () => {};
+  onAnswering: (line: Line) => void = () => {};
   onAnswer: (sdp: string, session: string) => void = () => {};
 
   /** Is shown each status. */
@@ -101,7 +108,14 @@ export class Link {
         onOpen: this.onReached,
         onAnswer: (sdp, session) => this.onAnswer(sdp, session),
         onAudio: (message) => onAudio?.(message, line.clock),
+        onNews: (news) => this.onNews(news, line),
+        onAnswering: () => this.onAnswering(line),
         onStatus: (status) => {
+          const capturedMs = performance.now() - line.clock.ageMs(status.sentMs ?? 0);
+          if (status.rtpNow !== undefined && capturedMs > -Infinity) {
+            this.rtpClock = { timestamp: status.rtpNow, capturedMs };
+          }
+          this.standby?.onStatus(status);
           this.report(status);
           resolve(line);
         },
@@ -113,6 +127,7 @@ export class Link {
           if (owner && owner !== url.href) return resolve(this.openLine(new URL(owner), credential));
           const isCovered = error.reason === "connection_lost" && this.#told?.status.standby === true;
           this.#told = undefined;
+          this.standby?.take();
           if (isCovered) this.#fail(error);
           else this.lose(error);
         },

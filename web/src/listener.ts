@@ -3,13 +3,16 @@ import { canChangeOver, changeOver } from "./changeover.js";
 import { Doors } from "./doors.js";
 import { type Clock, Gate, MAX_AGE_MS } from "./gate.js";
 import { type Events, Keeper, type Options } from "./keeper.js";
+import { rtpLagMs } from "./lag.js";
 import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
+import { checkedDelay, Output } from "./output.js";
 import { watchRtpPulse } from "./pulse.js";
 import { QualityMeter } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 import { maySpeak, readResumption, writeResumption } from "./resumption.js";
+import { RoomNews, type RoomNewsEvents } from "./room-news.js";
 import { openSplitter, RtpTracks } from "./rtp-tracks.js";
 import type { ServerClock } from "./server-clock.js";
 import { SocketPair } from "./socket-pair.js";
@@ -30,7 +33,7 @@ const UNFED_MS = 1500;
 /** A standby that was not reached at the start never is. Each new try waits twice as long, since it may stay out of reach. */
 const FIRST_STANDBY_WAIT_MS = 4000;
 
-export interface ListenerEvents extends Events {
+export interface ListenerEvents extends Events, RoomNewsEvents {
   /** Called with the room's audio whenever that is another stream, for a level meter or a recorder. */
   onStream?(stream: MediaStream): void;
   /** Which voices of the room's stage are talking has changed. It comes with the sound, unless the relay mixes the stage. */
@@ -40,16 +43,24 @@ export interface ListenerEvents extends Events {
 export interface ListenerOptions extends Options, ListenerEvents {
   /** What `resumption()` of an earlier listener gave. One that is of no use, or empty, is ignored. */
   restoring?: string;
+  /** How much later than live the room is played, from 0 to 60,000. */
+  delayMs?: number;
 }
 
 /** Plays the room that a token names. Make it in a click handler, or the browser will not let it be heard. */
 export class Listener extends Keeper {
+  readonly #output = new Output((stream) => notify(() => this.#events.onStream?.(stream)));
   /** The element that plays, for its `volume`, `muted` and `setSinkId`. */
-  readonly audio = Object.assign(new Audio(), { autoplay: true });
+  readonly audio = this.#output.audio;
   #gate: Gate;
   readonly #splices = new WeakMap<Link, Splice>();
   #meter = new QualityMeter(performance.now());
   #events: ListenerEvents;
+  #news: RoomNews;
+  /** The link whose sound goes to the output. */
+  #heard: Link | undefined;
+  /** As it was last known. Until then, no sound can be later. */
+  #lagMs = MAX_AGE_MS;
   /** Plays the voices that WebRTC links bring, which the browser's own jitter buffer cannot. */
   #voices: SocketPlayer | undefined;
   /** Whether they came last, and not the room's own stream. */
@@ -63,16 +74,20 @@ export class Listener extends Keeper {
   #restoring: string;
   /** A WebRTC link that is heard until its successor has come level with it. */
   #leaving: Link | undefined;
+  #playsOut = false;
   #unfedSinceMs: number | undefined;
   #standbyWaitMs = FIRST_STANDBY_WAIT_MS;
   #standbyDueMs = Infinity;
 
   constructor(options: ListenerOptions) {
     const urls = baseUrls(options.url);
+    const delayMs = checkedDelay(options.delayMs ?? 0);
     const restored = readResumption(options.restoring ?? "");
     const policy = { spreadMs: SPREAD_MS, quietAttempts: urls.length };
     super(new Admission(options.token, restored), new Doors(urls), policy, options);
     this.#events = options;
+    this.#news = this.#openNews();
+    this.#output.delayMs = delayMs;
     this.#restoring = restored ? (options.restoring ?? "") : "";
     this.#urls = urls;
     this.#transports = new Transports(options.transport, urls.length);
@@ -100,11 +115,47 @@ export class Listener extends Keeper {
   changeRoom(token: TokenSource, events: ListenerEvents): void {
     if (!this.beginAgain(new Admission(token), events)) return;
     this.#events = events;
+    this.#news = this.#openNews();
     this.doors.beginAt(this.doors.entered);
     this.#seat = undefined;
     this.#restoring = "";
     this.#gate = new Gate(performance.now());
     this.#meter = new QualityMeter(performance.now());
+  }
+
+  /**
+   * Adds to the room's total of one of its reactions. The relay ignores a name that the room does not have. A seat adds five a
+   * second, and whatever is beyond the 20 that may wait here is dropped.
+   */
+  react(name: string, count = 1): void {
+    this.#news.signaller.react(name, count);
+  }
+
+  /** The hand stays up until `lowerHand`, `onHandLowered`, or the listener leaves the room. */
+  raiseHand(): void {
+    this.#news.signaller.setHand(true);
+  }
+
+  lowerHand(): void {
+    this.#news.signaller.setHand(false);
+  }
+
+  get isHandRaised(): boolean {
+    return this.#news.signaller.isHandUp;
+  }
+
+  /** Raising it makes a silence, and lowering it skips sound, but no message. */
+  get delayMs(): number {
+    return this.#output.delayMs;
+  }
+
+  set delayMs(ms: number) {
+    this.#output.delayMs = ms;
+  }
+
+  /** Whether the room has ended, and its last sound is still in the delay. The state is `ended` only after that. */
+  get playsOut(): boolean {
+    return this.#playsOut;
   }
 
   get transport(): Transport {
@@ -121,7 +172,7 @@ export class Listener extends Keeper {
     return this.link !== undefined && this.#takeVoices.has(this.link);
   }
 
-  /** From capture to the end of this browser's buffer. Undefined while nobody speaks. */
+  /** From capture to the end of this browser's buffer, without the delay. Undefined while nobody speaks. */
   async latencyMs(): Promise<number | undefined> {
     return this.#voicesOf(this.link)?.takeLatencyMs() ?? this.link?.latencyMs();
   }
@@ -137,6 +188,12 @@ export class Listener extends Keeper {
     return tried === "webrtc" ? "retry now" : "retry";
   }
 
+  protected override finish(cause: RelayError, end: () => void): void {
+    this.#playsOut = cause.reason === "room_ended";
+    if (this.#playsOut) this.#output.after(end);
+    else end();
+  }
+
   protected override onLost(_link: Link, cause: RelayError): void {
     this.#meter.onLost(performance.now());
     if (cause.reason !== "connection_lost") this.#transports.onTrouble(cause);
@@ -146,8 +203,23 @@ export class Listener extends Keeper {
     link.onSurvey = (line) => line.order(this.#meter.report(link.transport, line.clock.rttMs));
     const tracks = maySpeak(token) ? "always" : "unless-main";
     if (tracks === "always") this.#gate.ownVoice ??= "";
-    if (link.transport === "webrtc") return play(link, base, token, () => this.#makePeer(link, tracks));
-    return this.#dialSockets(link, base, token, tracks);
+    this.#news.follow(link);
+    const { wants } = this.#news;
+    if (link.transport === "webrtc")
+      return play(link, new URL(`play${wants && `?${wants}`}`, base), token, () => this.#makePeer(link, tracks));
+    return this.#dialSockets(link, new URL(`listen?places&tracks=${tracks}${wants && `&${wants}`}`, base), token);
+  }
+
+  #openNews(): RoomNews {
+    return new RoomNews(this.#events, {
+      tell: (event) => this.#tell(event),
+      lagMs: (participant) => {
+        const link = this.#heard;
+        const player = link && (this.#voicesOf(link) ?? this.#splices.get(link)?.player);
+        this.#lagMs = (player ? player.lagMs(participant) : link && rtpLagMs(link)) ?? this.#lagMs;
+        return this.#lagMs;
+      },
+    });
   }
 
   async #makePeer(link: Link, tracks: Tracks): Promise<Receiving> {
@@ -210,10 +282,15 @@ export class Listener extends Keeper {
   /** It tells only the events of the present room. */
   #talkingTeller(): (participants: string[]) => void {
     const events = this.#events;
-    return (participants) => this.state !== "ended" && notify(() => events.onTalking?.(participants));
+    return (participants) => this.#tell(() => events.onTalking?.(participants));
   }
 
-  #dialSockets(link: Link, base: URL, token: string, tracks: Tracks): Promise<void> {
+  /** The application hears of it with the sound that is now leaving the buffer. */
+  #tell(event: () => void): void {
+    if (this.state !== "ended") this.#output.after(() => notify(event));
+  }
+
+  #dialSockets(link: Link, url: URL, token: string): Promise<void> {
     const former = this.link?.plays && this.link.transport === "websocket" ? this.link : undefined;
     const splice = (former && this.#splices.get(former)) ?? new Splice(this.#gate, this.#talkingTeller());
     this.#splices.set(link, splice);
@@ -228,7 +305,7 @@ export class Listener extends Keeper {
       const complaint = this.#gate.takeComplaint();
       if (complaint) pair.server.order(complaint);
     };
-    const pair = new SocketPair(link, new URL(`listen?places&tracks=${tracks}`, base), token, onAudio, this.#urls);
+    const pair = new SocketPair(link, url, token, onAudio, this.#urls);
     if (former) pair.succeed(former);
     return pair.ready;
   }
@@ -241,7 +318,7 @@ export class Listener extends Keeper {
       const timer = setTimeout(() => former.close(), MAX_AGE_MS);
       former.onClose(() => clearTimeout(timer));
       successor.onClose(() => former.close());
-    } else if (this.audio.srcObject === former.stream && canChangeOver(former, successor)) {
+    } else if (this.#output.source === former.stream && canChangeOver(former, successor)) {
       this.#leaving = former;
       changeOver(former, successor, () => successor === this.link && this.#play(successor));
     } else {
@@ -252,6 +329,7 @@ export class Listener extends Keeper {
   protected override onStatus(link: Link, status: Status): void {
     this.#seat = { url: this.doors.entered ?? "", room: status.room, participant: status.participant };
     if (this.#gate.ownVoice !== undefined) this.#gate.ownVoice = status.participant;
+    this.#news.onStatus(status);
     const meter = this.#meter;
     const ofVoices = this.#voicesOf(link)?.takeReading();
     // A peer that has been closed meanwhile may refuse to give its counters.
@@ -294,13 +372,18 @@ export class Listener extends Keeper {
       this.#voices = undefined;
       this.#hearsVoices = false;
     }
-    if (!this.#leaving || this.#leaving.isClosed) this.#play(link);
+    if (!link) {
+      this.#playsOut = false;
+      this.#heard = undefined;
+      this.#news.close();
+      this.#output.clear();
+    } else if (!this.#leaving || this.#leaving.isClosed) {
+      this.#play(link);
+    }
   }
 
-  #play(link: Link | undefined): void {
-    const stream = this.#streamOf(link);
-    // To set it again would restart the element.
-    if (this.audio.srcObject !== stream) this.audio.srcObject = stream ?? null;
-    if (stream) notify(() => this.#events.onStream?.(stream));
+  #play(link: Link): void {
+    this.#heard = link;
+    this.#output.play(this.#streamOf(link));
   }
 }

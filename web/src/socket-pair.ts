@@ -53,8 +53,7 @@ export class SocketPair {
     this.ready = new Promise((resolve) => {
       this.#onReady = resolve;
     });
-    const tracks = url.searchParams.get("tracks");
-    this.#query = tracks ? `?places&tracks=${tracks}` : "?places";
+    this.#query = url.search || "?places";
     this.#server = this.#open(url, credential, false);
     link.onClose(() => this.#close());
     watchPulse(
@@ -85,6 +84,8 @@ export class SocketPair {
         onReceipt: (receipt) => this.link.keep(receipt),
         onStandby: (named, ticket) => this.#onNamed(named, ticket),
         onSurvey: () => this.link.onSurvey(line),
+        onNews: (news) => this.link.onNews(news, line),
+        onAnswering: () => line === this.#server && this.link.onAnswering(line),
         onYield: () => this.#onYield(),
         onEnded: (error) => this.#onEnded(line, error),
       },

@@ -24,6 +24,7 @@ export class SocketPlayer {
   /** By grant. The voice whose last frame came longest ago is first. */
   readonly #voices = new Map<bigint, TrackPlayer>();
   readonly #talkers: Talkers;
+  #last: TrackPlayer | undefined;
   #limiter: AudioNode | undefined;
   #latencyMs: number | undefined;
 
@@ -43,12 +44,19 @@ export class SocketPlayer {
 
   /** `ageMs` is asked again once the frame is decoded. */
   play(frame: Frame, ageMs: () => number): void {
-    (frame.voice ? this.#trackOf(frame.grant) : this.#room).play(frame, ageMs);
+    this.#last = frame.voice ? this.#trackOf(frame.grant) : this.#room;
+    this.#last.play(frame, ageMs);
   }
 
   /** See {@link Playhead.keepAll}. */
   keepAll(): void {
     for (const { playhead } of this.#tracks()) playhead.keepAll(this.#context.currentTime);
+  }
+
+  /** How long after its capture this voice is being played, or else whichever came last. */
+  lagMs(participant: string): number | undefined {
+    const voice = [...this.#voices.values()].findLast((track) => participant && track.participant === participant);
+    return (voice ?? this.#last)?.lag.ms;
   }
 
   /** The latency of the last frame since this was last called. */

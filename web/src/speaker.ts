@@ -2,6 +2,7 @@ import { Admission } from "./admission.js";
 import type { ConnectionState, Options } from "./keeper.js";
 import { newestGrant, type Status } from "./line.js";
 import { notify } from "./notify.js";
+import { Outbox, type SendOptions, type SendResult } from "./outbox.js";
 import { RelayError } from "./relay-error.js";
 import { keepApart, machines } from "./teammate.js";
 import type { Transport } from "./transports.js";
@@ -34,6 +35,8 @@ export class Speaker {
   /** The way whose status the application was last given. */
   #reported: Way | undefined;
   #grant: SpeakerOptions["grant"];
+  /** For the last grant that its participant was seen to hold. */
+  #outbox: Outbox | undefined;
   #state: ConnectionState = "connecting";
   readonly #ended = new AbortController();
 
@@ -50,6 +53,10 @@ export class Speaker {
       ways: () => this.#ways(),
       app,
       grant: () => this.#grant,
+      onNews: (news, line) => {
+        if (news.type === "sent" && news.grant === this.#outbox?.grant)
+          this.#outbox.onAnswer(line, news.number, news.result);
+      },
     };
     this.#main = this.#open(options.transport ?? "webrtc", "main");
     this.#backup = this.#open(options.transport ?? "websocket", "backup");
@@ -85,6 +92,11 @@ export class Speaker {
   bindTo(grant: number): void {
     this.#grant = checked(grant);
     for (const way of this.#ways()) way.rebind();
+  }
+
+  /** Sends the room a topic and up to 1,024 bytes, while its participant has the floor. It never rejects. */
+  sendMessage(topic: string, data: string | Uint8Array, options: SendOptions = {}): Promise<SendResult> {
+    return this.#outbox?.send(topic, data, options) ?? Promise.resolve("no_floor");
   }
 
   close(): void {
@@ -129,6 +141,7 @@ export class Speaker {
   #onStatus(way: Way, told: Status): void {
     // Each node settles for itself which grant is the next, so the first to say holds for all.
     if (this.#grant === "next" && told.boundTo) this.bindTo(told.boundTo);
+    this.#tendOutbox(told);
     this.#tendStandIn();
     keepApart(this.#ways());
     const [leading, status] = [this.#leading(), this.status];
@@ -136,6 +149,15 @@ export class Speaker {
       this.#reported = leading;
       notify(() => this.#options.onStatus?.(status));
     }
+  }
+
+  /** The holder keeps its grant through a hand-off, in which statuses show none. */
+  #tendOutbox({ speaker, participant, grant }: Status): void {
+    if (speaker === participant && grant > (this.#outbox?.grant ?? 0)) {
+      this.#outbox?.close();
+      this.#outbox = new Outbox(grant, () => this.#ways().flatMap(({ line }) => line ?? []));
+    }
+    this.#outbox?.flush();
   }
 
   #tendStandIn(): void {
@@ -155,6 +177,8 @@ export class Speaker {
     if (this.#state === "ended") return;
     this.#state = "ended";
     this.#ended.abort();
+    this.#outbox?.close();
+    this.#outbox = undefined;
     for (const way of this.#ways()) way.close();
     notify(() => this.#options.onState?.("ended", cause));
   }

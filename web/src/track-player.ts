@@ -1,4 +1,5 @@
 import type { Frame } from "./gate.js";
+import { Lag } from "./lag.js";
 import type { Playhead } from "./playhead.js";
 import { SocketReader } from "./quality.js";
 import { VoicePlayhead } from "./voice-playhead.js";
@@ -29,6 +30,7 @@ export interface Scheduled {
 /** Decodes and plays one stream of frames: a room's, or that of one voice of its stage. */
 export class TrackPlayer {
   readonly reader = new SocketReader();
+  readonly lag = new Lag();
   #decoder: AudioDecoder;
   #decoding: { frame: Frame; ageMs: () => number; isLost: boolean }[] = [];
   #last: Frame | undefined;
@@ -41,6 +43,11 @@ export class TrackPlayer {
     private readonly onScheduled: (frame: Scheduled) => void,
   ) {
     this.#decoder = this.#newDecoder();
+  }
+
+  /** Whose voice it plays, if it is one of a stage's. */
+  get participant(): string | undefined {
+    return this.#last?.voice?.participant;
   }
 
   /** `ageMs` is asked again once the frame is decoded. */
@@ -115,7 +122,10 @@ export class TrackPlayer {
       source.start(Math.round(startS * SAMPLE_RATE) / SAMPLE_RATE);
     }
     const latencyMs = ageMs + 1000 * (startS - nowS);
-    if (!isLost) this.reader.onPlayed(frame, 1000 * startS, latencyMs);
+    if (!isLost) {
+      this.reader.onPlayed(frame, 1000 * startS, latencyMs);
+      this.lag.onScheduled(1000 * (startS - nowS), 1000 * buffer.duration, latencyMs);
+    }
     const power = squares / (buffer.length * buffer.numberOfChannels);
     this.onScheduled({
       participant: frame.voice?.participant ?? "",

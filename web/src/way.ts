@@ -1,7 +1,7 @@
 import { type Grant, keepBound } from "./binding.js";
 import { Doors } from "./doors.js";
 import type { Events } from "./keeper.js";
-import type { Status } from "./line.js";
+import type { Line, News, Status } from "./line.js";
 import type { Link } from "./link.js";
 import { watchPulse } from "./pulse.js";
 import { encodeMicrophone, requireEncoder } from "./socket-microphone.js";
@@ -19,6 +19,7 @@ export interface Caster extends Team {
   /** Tells the nodes that its sources carry one microphone. */
   readonly app: string;
   grant(): Grant;
+  onNews(news: News, line: Line): void;
 }
 
 /** One of a speaker's ways in. It sends the microphone by one transport, and never gives that up. */
@@ -47,6 +48,11 @@ export class Way extends Teammate {
     return this.link?.isClosed === false && !this.status;
   }
 
+  /** Its socket, while a server is in touch. */
+  get line(): Line | undefined {
+    return this.status && this.link?.line;
+  }
+
   /** Call it when the caster's grant has changed. */
   rebind(): void {
     for (const check of this.#bindings) check();
@@ -60,6 +66,7 @@ export class Way extends Teammate {
     const { track, app } = this.caster;
     const grant = this.caster.grant();
     const query = new URLSearchParams({ app, ...(grant && { grant: String(grant) }), way: this.role });
+    link.onNews = this.caster.onNews;
     // A WebSocket need not stop sending, since its audio cannot overtake the order.
     let sender: RTCRtpSender | undefined;
     const setSending = (sends: boolean) => sender?.replaceTrack(sends ? track : null).catch(() => link.close());

@@ -1,4 +1,5 @@
 import type { Link } from "./link.js";
+import { MessageStandby } from "./message-standby.js";
 import { type Reading, RtpReader } from "./quality.js";
 import { RelayError } from "./relay-error.js";
 import type { Tracks } from "./track.js";
@@ -35,7 +36,7 @@ export function peerConnection(link: Link): RTCPeerConnection {
  * Sends a listener's offer on the socket that then brings its status, and waits until media can flow. `makePeer` is called
  * only once a server has been reached, so the tries of an outage use up no peer connections.
  */
-export async function play(link: Link, base: URL, token: string, makePeer: () => Promise<Receiving>): Promise<void> {
+export async function play(link: Link, url: URL, token: string, makePeer: () => Promise<Receiving>): Promise<void> {
   requireWebRtc();
   let peer: RTCPeerConnection | undefined;
   let session: URL | undefined;
@@ -45,11 +46,12 @@ export async function play(link: Link, base: URL, token: string, makePeer: () =>
   });
   const answered = new Promise<string>((resolve) => {
     link.onAnswer = (sdp, name) => {
-      session = new URL(`sessions/${name}`, base);
+      session = new URL(`sessions/${name}`, url);
+      link.standby = new MessageStandby(link, url, name);
       resolve(sdp);
     };
   });
-  const ready = link.openLine(new URL("play", base), async () => {
+  const ready = link.openLine(url, async () => {
     const made = await makePeer();
     peer = made.peer;
     const offer = await offerOf(peer);

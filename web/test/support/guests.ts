@@ -3,7 +3,7 @@ import { join } from "node:path";
 import type { TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import type { Transport } from "../../src/index.js";
-import { WEB } from "./cluster.js";
+import { type Cluster, WEB } from "./cluster.js";
 import type { Studio } from "./studio.js";
 import { amplitudeOf, TONE_WINDOW } from "./tones.js";
 
@@ -39,6 +39,15 @@ export async function browserGuest(
   };
 }
 
+/** Runs a program of this folder until the test ends. Its first argument is the relay's URL. */
+export async function runJava(t: TestContext, cluster: Cluster, file: string, ...args: string[]) {
+  const options = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", join(WEB, "../target/stagecast/lib/*")];
+  const program = [join(WEB, "test/support", file), cluster.relayUrl, ...args];
+  const java = spawn(await cluster.java(), [...options, ...program], { stdio: ["pipe", "pipe", "inherit"] });
+  t.after(() => java.kill("SIGKILL"));
+  return java;
+}
+
 /** Runs `Guest.java`. */
 export async function javaGuest(
   t: TestContext,
@@ -48,16 +57,8 @@ export async function javaGuest(
   pitches: Pitches,
 ): Promise<Guest> {
   const { cluster } = studio;
-  const program = [
-    "-XX:TieredStopAtLevel=1",
-    "-XX:+UseSerialGC",
-    "-cp",
-    join(WEB, "../target/stagecast/lib/*"),
-    join(WEB, "test/support/Guest.java"),
-  ];
-  const args = [cluster.relayUrl, await cluster.token(room, name, "speaker"), String(pitches[name])];
-  const java = spawn(await cluster.java(), [...program, ...args], { stdio: ["pipe", "pipe", "inherit"] });
-  t.after(() => java.kill("SIGKILL"));
+  const token = await cluster.token(room, name, "speaker");
+  const java = await runJava(t, cluster, "Guest.java", token, String(pitches[name]));
   const tones: number[][] = [];
   const windowBytes = TONE_WINDOW * Float32Array.BYTES_PER_ELEMENT;
   let unread = Buffer.alloc(0);

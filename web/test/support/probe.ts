@@ -25,6 +25,26 @@ const RECORDER = `registerProcessor("recorder", class extends AudioWorkletProces
   }
 });`;
 
+/** Posts whenever a loud sound begins after a tenth of a second without one. */
+const ONSETS = `registerProcessor("onsets", class extends AudioWorkletProcessor {
+  quiet = 0;
+  process([[block = new Float32Array(128)]]) {
+    for (const sample of block) {
+      const isLoud = Math.abs(sample) > 0.15;
+      if (isLoud && this.quiet > sampleRate / 10) this.port.postMessage(0);
+      this.quiet = isLoud ? 0 : this.quiet + 1;
+    }
+    return true;
+  }
+});`;
+
+/** When a listener was played each word and given each message, on one clock. */
+export interface Transcript {
+  wordsMs: number[];
+  messages: { atMs: number; number: number; from?: string; text?: string; captureMs?: number }[];
+  missed: number;
+}
+
 const TAP = `onrtctransform = ({ transformer }) => {
   const transform = (frame, out) => {
     // A loaded server puts several frames of 20 ms in a packet (RFC 6716, 3.2).
@@ -61,6 +81,7 @@ export class Probe {
   tones: number[][] = [];
   /** As the listener last told it. */
   talking: string[] = [];
+  transcript: Transcript = { wordsMs: [], messages: [], missed: 0 };
   listening: WebSocket | undefined;
   #peer: RTCPeerConnection | undefined;
   #stream: MediaStream | undefined;
@@ -107,6 +128,31 @@ export class Probe {
 
   listen(options: ListenerOptions): void {
     this.listener = new Listener({ ...options, ...this.#events() });
+  }
+
+  /** Listens, and fills the transcript. */
+  async transcribe(options: ListenerOptions): Promise<void> {
+    const context = new AudioContext({ sampleRate: 48_000 });
+    await context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(ONSETS)}`);
+    const onsets = new AudioWorkletNode(context, "onsets");
+    const transcript: Transcript = { wordsMs: [], messages: [], missed: 0 };
+    this.transcript = transcript;
+    onsets.port.onmessage = () => transcript.wordsMs.push(performance.now());
+    onsets.connect(context.destination);
+    let source: AudioNode | undefined;
+    this.#onStream = () => {
+      source?.disconnect();
+      source = this.#stream && context.createMediaStreamSource(this.#stream);
+      source?.connect(onsets);
+    };
+    this.listen({
+      ...options,
+      onMessage: ({ number, sender, text, captureMs }) =>
+        transcript.messages.push({ atMs: performance.now(), number, from: sender.participant, text, captureMs }),
+      onMessagesMissed: (_, count) => {
+        transcript.missed += count;
+      },
+    });
   }
 
   changeRoom(token: string): void {

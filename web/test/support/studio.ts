@@ -3,7 +3,7 @@ import type { ChildProcess } from "node:child_process";
 import type { Server } from "node:http";
 import type { TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import type { Options } from "../../src/index.js";
+import type { ListenerOptions } from "../../src/index.js";
 import { launch, serveProbe } from "./browser.js";
 import { Cluster, eventually } from "./cluster.js";
 import { spectrogram, WINDOW_SAMPLES } from "./spectrogram.js";
@@ -70,13 +70,16 @@ export class Studio {
   }
 
   /** Has the client listen at this node, which its first URL leads to. If it is sent on, as from a busy one, it starts over. */
-  async listenAt(page: Page, node: string, options: Options): Promise<void> {
+  async listenAt(page: Page, node: string, options: ListenerOptions, transcribes = false): Promise<void> {
     await eventually(`a seat at ${node}`, async () => {
-      await page.evaluate((given) => {
-        probe.listener?.close();
-        probe.states = [];
-        probe.listen(given);
-      }, options);
+      await page.evaluate(
+        ({ options, transcribes }) => {
+          probe.listener?.close();
+          probe.states = [];
+          return transcribes ? probe.transcribe(options) : probe.listen(options);
+        },
+        { options, transcribes },
+      );
       return (await eventually("a connection", () => page.evaluate(() => probe.listener?.status?.server))) === node;
     });
   }

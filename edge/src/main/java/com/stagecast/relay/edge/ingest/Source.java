@@ -8,6 +8,8 @@ import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.listen.TwinProgress;
 import com.stagecast.relay.protocol.speak.Cue;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Reason;
@@ -224,6 +226,11 @@ public final class Source implements Session, SpeakerEvents {
         if (speaker.boundGrant() != before) {
             owner.client().onChanged();
         }
+    }
+
+    @Override
+    public void sendMessage(long grant, long number, OutgoingMessage message, Consumer<SendResult> onResult) {
+        speaker.sendMessage(grant, number, message, onResult);
     }
 
     @Override

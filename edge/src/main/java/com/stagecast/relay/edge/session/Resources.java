@@ -1,11 +1,16 @@
 package com.stagecast.relay.edge.session;
 
 import com.stagecast.relay.protocol.env.Env;
+import com.stagecast.relay.protocol.listen.Signals;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import com.stagecast.relay.protocol.wire.Reason;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions that were opened over HTTP, under the secret names that their URLs end in. */
@@ -14,7 +19,13 @@ public final class Resources {
     private final String node;
     private final Map<String, Resource> byName = new HashMap<>();
     private final Map<Session, Resource> bySession = new HashMap<>();
-    private final Map<String, Runnable> standbys = new HashMap<>();
+    private final Map<String, StandingBy> standbys = new HashMap<>();
+
+    /** The sockets that take messages from their sessions' standby. They stay when this node takes a session over. */
+    private final Map<String, Client> standbysFollowers = new HashMap<>();
+
+    /** This node's part as a session's standby, and what ends that. */
+    public record StandingBy(long room, Session.Rtp rtp, Runnable end) {}
 
     /** One session, and the status socket that follows it if there is one. */
     public final class Resource {
@@ -57,6 +68,7 @@ public final class Resources {
         public void onEnded(@Nullable Reason reason, int retryMs) {
             byName.remove(name);
             bySession.remove(session);
+            endStandbysFollower(name);
             if (follower != null) {
                 follower.onEnded(reason, retryMs);
                 follower = null;
@@ -69,22 +81,62 @@ public final class Resources {
         this.node = node;
     }
 
-    /** Takes what ends this node's part as the session's standby. */
-    public void standBy(String name, Runnable end) {
-        standbys.put(name, end);
+    public void standBy(String name, StandingBy part) {
+        standbys.put(name, part);
     }
 
     /** Says whether this node stood by for the session. */
     boolean endStandby(String name) {
-        Runnable end = standbys.get(name);
-        if (end != null) {
-            end.run();
+        StandingBy part = standbys.get(name);
+        if (part != null) {
+            part.end().run();
         }
-        return end != null;
+        return part != null;
     }
 
     public void stopStandingBy(String name) {
         standbys.remove(name);
+        if (standbysFollowers.containsKey(name)) {
+            env.post(() -> endStandbysFollower(name)); // by then a takeover has made the session this node's
+        }
+    }
+
+    private void endStandbysFollower(String name) {
+        Client follower =
+                byName.containsKey(name) || standbys.containsKey(name) ? null : standbysFollowers.remove(name);
+        if (follower != null) {
+            follower.onEnded(null, 0);
+        }
+    }
+
+    /** Opens, for as long as this node stands by for the session or has taken it over, one that has no seat and no news. */
+    public void followStandby(String name, Client follower) {
+        StandingBy part = standbys.get(name);
+        if (part == null || standbysFollowers.putIfAbsent(name, follower) != null) {
+            follower.onEnded(Reason.WRONG_SERVER, 0);
+            return;
+        }
+        follower.onOpened(
+                new Session() {
+                    @Override
+                    public Status status() {
+                        return Status.ofListener(part.room(), "", 0, false, Move.NO, 0, OptionalInt.empty());
+                    }
+
+                    @Override
+                    public Rtp rtp() {
+                        return part.rtp();
+                    }
+
+                    @Override
+                    public void renew(Renewed done) {}
+
+                    @Override
+                    public void close() {
+                        standbysFollowers.remove(name, follower);
+                    }
+                },
+                "");
     }
 
     /** A session that is opened again, as a repeated RTP registration is, keeps its name. */
@@ -168,6 +220,27 @@ public final class Resources {
                     @Override
                     public void bindTo(long grant) {
                         resource.session.bindTo(grant);
+                    }
+
+                    @Override
+                    public void sendMessage(
+                            long grant, long number, OutgoingMessage message, Consumer<SendResult> onResult) {
+                        resource.session.sendMessage(grant, number, message, onResult);
+                    }
+
+                    @Override
+                    public Signals.@Nullable Answer signal(Signals signals) {
+                        return resource.session.signal(signals);
+                    }
+
+                    @Override
+                    public @Nullable Rtp rtp() {
+                        return resource.session.rtp();
+                    }
+
+                    @Override
+                    public List<String> standbys() {
+                        return resource.session.standbys();
                     }
 
                     @Override

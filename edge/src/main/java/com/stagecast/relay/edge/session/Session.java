@@ -1,8 +1,14 @@
 package com.stagecast.relay.edge.session;
 
+import com.stagecast.relay.protocol.listen.Signals;
+import com.stagecast.relay.protocol.listen.Takes;
+import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.speak.SendResult;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One client's stay on an edge, as a listener or a speaker. Use it on the voice server's thread. */
 public interface Session {
@@ -27,6 +33,29 @@ public interface Session {
 
     /** Confines a speaker to the grant of this number. */
     default void bindTo(long grant) {}
+
+    /** Sends a speaker's message to its room, under its client's own number. */
+    default void sendMessage(long grant, long number, OutgoingMessage message, Consumer<SendResult> onResult) {
+        onResult.accept(SendResult.NO_FLOOR);
+    }
+
+    /** Takes a listener's reactions and its hand. Null unless it has a seat. */
+    default Signals.@Nullable Answer signal(Signals signals) {
+        return null;
+    }
+
+    /** Null unless it is a WebRTC listener's. */
+    default @Nullable Rtp rtp() {
+        return null;
+    }
+
+    /**
+     * The RTP stream that a listener's messages go with.
+     *
+     * @param timestampAt gives the timestamp of sound that is captured at that time
+     * @param owner the server whose absence makes this one send the stream, or empty if it is this one
+     */
+    record Rtp(Takes takes, LongToIntFunction timestampAt, String owner) {}
 
     /** The other servers that may ever take it over. */
     default List<String> standbys() {

@@ -1,5 +1,8 @@
 package com.stagecast.relay.edge.socket;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.stagecast.relay.edge.ingest.Source;
@@ -9,7 +12,10 @@ import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.host.http.Places;
 import com.stagecast.relay.protocol.door.Renewal;
 import com.stagecast.relay.protocol.listen.QualityReport;
+import com.stagecast.relay.protocol.listen.Signals;
 import com.stagecast.relay.protocol.listen.Track;
+import com.stagecast.relay.protocol.message.Interests;
+import com.stagecast.relay.protocol.message.Wanted;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -26,6 +32,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +74,16 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     private static final Pattern BIND = Pattern.compile("grant ([1-9]\\d{0,17})");
 
+    /** From a WebRTC listener that has lost its own server's socket, to the standby that is to send it messages. */
+    private static final String TAKE = ORDER + "take";
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+
     private final Opener opener;
+
+    /** What a WebRTC listener wants on this socket. */
+    private final int interests;
+
     private volatile @Nullable Channel channel;
     private volatile @Nullable SocketOutput output;
     private volatile Statuses.@Nullable Question question;
@@ -82,6 +98,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     private String credential = "";
     private @Nullable Session session;
     private @Nullable SpeakerStay stay;
+    private @Nullable SocketPlayback items;
     private List<String> namedMachines = List.of();
     private boolean gone;
     private long room;
@@ -100,7 +117,12 @@ final class BrowserSocket extends SocketHandler implements Client {
     }
 
     BrowserSocket(Sockets sockets, Opener opener) {
+        this(sockets, opener, Interests.NONE);
+    }
+
+    BrowserSocket(Sockets sockets, Opener opener, int interests) {
         super(sockets);
+        this.interests = interests;
         this.opener = opener;
     }
 
@@ -112,9 +134,6 @@ final class BrowserSocket extends SocketHandler implements Client {
 
     @Override
     void onMessage(WebSocketFrame message) {
-        if (!answered && ++received > UNASKED_MESSAGES) {
-            sockets.env.post(this::onAnswered);
-        }
         if (message instanceof TextWebSocketFrame text) {
             onText(text.text());
         } else if (!introduced) {
@@ -133,6 +152,43 @@ final class BrowserSocket extends SocketHandler implements Client {
             });
         } else {
             counters.dropped("malformed").increment();
+        }
+        // Last, since a hand must be stated before the earlier seat ends.
+        if (!answered && ++received > UNASKED_MESSAGES) {
+            sockets.env.post(this::onAnswered);
+        }
+    }
+
+    private <T> void onJsonOrder(String json, Function<JsonNode, T> reader, Consumer<T> onVoiceThread) {
+        try {
+            T order = reader.apply(JSON.readTree(json));
+            sockets.env.post(() -> onVoiceThread.accept(order));
+        } catch (JsonProcessingException | IllegalArgumentException e) {
+            counters.dropped("malformed").increment();
+        }
+    }
+
+    private void sendMessage(MessageOrder order) {
+        if (session != null) {
+            session.sendMessage(
+                    order.grant(),
+                    order.number(),
+                    order.message(),
+                    result -> Backlog.offer(channel(), text(order.answer(result))));
+        }
+    }
+
+    private void signal(Signals signals) {
+        Signals.Answer answer = session == null ? null : session.signal(signals);
+        if (answer != null) {
+            Backlog.offer(channel(), text(SignalsOrder.answer(answer)));
+        }
+    }
+
+    private void resend(Wanted wanted) {
+        SocketPlayback playback = session instanceof SocketListener listener ? listener.playback() : items;
+        if (playback != null) {
+            playback.resend(wanted);
         }
     }
 
@@ -192,15 +248,24 @@ final class BrowserSocket extends SocketHandler implements Client {
             if (!isSending) {
                 sendOrderedBeacons();
             }
+        } else if (text.startsWith(MessageOrder.WORD)) {
+            onJsonOrder(text.substring(MessageOrder.WORD.length()), MessageOrder::of, this::sendMessage);
+        } else if (text.startsWith(SignalsOrder.WORD)) {
+            onJsonOrder(text.substring(SignalsOrder.WORD.length()), SignalsOrder::of, this::signal);
         } else if (text.startsWith(ORDER)) {
             String order = text.substring(ORDER.length());
             QualityReport report = QualityOrder.parse(order);
+            Wanted wanted = ResendOrder.parse(order);
             Matcher binding = BIND.matcher(order);
             boolean isBinding = binding.matches();
             sockets.env.post(() -> {
                 if (report != null && session != null) {
                     Session.Status own = session.status();
                     sockets.voice.local().onReport(own.room(), own.participant(), report);
+                } else if (wanted != null) {
+                    resend(wanted);
+                } else if (items != null && text.equals(TAKE)) {
+                    items.seat();
                 } else if (session != null && text.equals(LEAVE)) {
                     session.leave();
                 } else if (session instanceof SocketListener listener) {
@@ -239,6 +304,7 @@ final class BrowserSocket extends SocketHandler implements Client {
             if (stay != null) {
                 stay.close();
             }
+            stopItems();
             sockets.statusQueue.remove(room, this);
             if (session != null) {
                 session.close();
@@ -264,10 +330,31 @@ final class BrowserSocket extends SocketHandler implements Client {
                     stay.playOthersTo(opened.status().participant(), this::play);
                 }
             }
+            startItems(opened.rtp());
             sockets.statusQueue.add(room, this);
             if (sockets.statusQueue.knowsFloor(room)) {
                 onChanged();
             }
+        }
+    }
+
+    private void startItems(Session.@Nullable Rtp rtp) {
+        if (rtp != null && interests != Interests.NONE) {
+            Form form = new Form(false, rtp.takes(), interests);
+            items = new SocketPlayback(sockets.listeners, channel(), room, form, false, rtp.owner());
+            standsBy = !rtp.owner().isEmpty();
+            if (standsBy) {
+                items.place();
+            } else {
+                items.seat();
+            }
+        }
+    }
+
+    private void stopItems() {
+        if (items != null) {
+            items.close();
+            items = null;
         }
     }
 
@@ -314,10 +401,16 @@ final class BrowserSocket extends SocketHandler implements Client {
             stay.followStage();
         }
         boolean mustMove = status.mustMove() || (stay != null && stay.mustMove());
-        byte[] framed = Framing.text(Statuses.write(sockets, status, last, mustMove, !machines.equals(namedMachines)));
+        byte[] framed = Framing.text(Statuses.write(
+                sockets,
+                status,
+                last,
+                mustMove,
+                !machines.equals(namedMachines),
+                (interests & Interests.MESSAGES) == 0 ? null : session));
         namedMachines = machines;
         SocketListener listener = session instanceof SocketListener each ? each : null;
-        standsBy = listener != null && listener.standsBy();
+        standsBy = listener == null ? standsBy : listener.standsBy();
         boolean waits = listener != null && !standsBy && !isUrgent; // audio or a beacon follows soon
         if (listener != null) {
             listener.enclose(waits ? framed : null);
@@ -335,6 +428,7 @@ final class BrowserSocket extends SocketHandler implements Client {
     public void onEnded(@Nullable Reason reason, int retryMs) {
         boolean hadSession = session != null;
         session = null;
+        stopItems();
         String owner = sockets.signposts.ownerOf(credential);
         ObjectNode end = end(
                 reason == null ? "connection_lost" : reason.name().toLowerCase(Locale.ROOT),

@@ -22,9 +22,9 @@ final class Pen {
         return OWN.get();
     }
 
-    /** Writes two runs of framed messages. Returns false if they were dropped. */
-    boolean write(Shortcut to, byte @Nullable [] first, byte[] second) {
-        int length = (first == null ? 0 : first.length) + second.length;
+    /** Writes three runs of framed messages. Returns false if they were dropped. */
+    boolean write(Shortcut to, byte @Nullable [] first, byte[] second, byte[] third) {
+        int length = (first == null ? 0 : first.length) + second.length + third.length;
         if (page.capacity() < length) {
             page = ByteBuffer.allocateDirect(2 * length);
         }
@@ -32,6 +32,6 @@ final class Pen {
         if (first != null) {
             page.put(first);
         }
-        return length == 0 || to.offer(page.put(second).flip());
+        return length == 0 || to.offer(page.put(second).put(third).flip());
     }
 }

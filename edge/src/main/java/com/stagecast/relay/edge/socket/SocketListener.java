@@ -6,6 +6,7 @@ import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.media.voice.local.SeatEvents;
 import com.stagecast.relay.protocol.listen.Mark;
+import com.stagecast.relay.protocol.listen.Signals;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import io.netty.buffer.Unpooled;
@@ -33,15 +34,13 @@ final class SocketListener implements SeatEvents, Session {
     private final String behind;
     private final Form form;
     private LocalListeners.@Nullable PairedHandle handle;
-    private @Nullable Place place;
+    private @Nullable SocketPlayback playback;
     private @Nullable Node standby;
     private String participant = "";
     private boolean seated;
     private boolean mustMove;
     private long shownNs = Long.MIN_VALUE / 2;
     private long coveredNs = Long.MIN_VALUE / 2;
-
-    private record Place(SocketListeners.Crowd crowd, SocketPlayback playback) {}
 
     /** {@code behind} names the server that this one stands by for, if any. */
     SocketListener(SocketListeners listeners, Channel channel, Client client, String behind, Form form) {
@@ -61,10 +60,20 @@ final class SocketListener implements SeatEvents, Session {
         return !seated;
     }
 
+    @Nullable
+    SocketPlayback playback() {
+        return playback;
+    }
+
+    @Override
+    public Signals.@Nullable Answer signal(Signals signals) {
+        return handle().signal(signals);
+    }
+
     /** See {@link SocketOutput#enclose}. */
     void enclose(byte @Nullable [] status) {
-        if (place != null) {
-            place.playback().output.enclose(status);
+        if (playback != null) {
+            playback.output.enclose(status);
         }
     }
 
@@ -104,10 +113,10 @@ final class SocketListener implements SeatEvents, Session {
     void onOrder(String order) {
         long nowNs = sockets.env.nowNs();
         Matcher stuck = STUCK.matcher(order);
-        if (place != null && stuck.matches()) {
+        if (playback != null && stuck.matches()) {
             Mark mark = new Mark(Long.parseUnsignedLong(stuck.group(1)), Long.parseUnsignedLong(stuck.group(2)));
-            sockets.voice.local().onStuck(place.crowd().room, mark);
-        } else if (seated || place == null) {
+            sockets.voice.local().onStuck(playback.crowd.room, mark);
+        } else if (seated || playback == null) {
             return;
         } else if (order.equals("take")) {
             handle().takeOver();
@@ -117,7 +126,7 @@ final class SocketListener implements SeatEvents, Session {
         } else if (order.equals("cover") && nowNs - coveredNs >= AGAIN_AFTER_NS) {
             coveredNs = nowNs;
             sockets.env.counters().get("covers_total").increment();
-            place.playback().cover();
+            playback.cover();
             handle().onCover();
         } else if (order.startsWith(SHOW) && nowNs - shownNs >= AGAIN_AFTER_NS) {
             shownNs = nowNs;
@@ -128,17 +137,17 @@ final class SocketListener implements SeatEvents, Session {
     @Override
     public void onStandingBy(long room, String name) {
         participant = name;
-        Place entered = enter(room);
+        SocketPlayback entered = enter(room);
         client.onOpened(this, "");
-        entered.playback().place();
-        if (entered.playback().plays()) {
+        entered.place();
+        if (entered.plays()) {
             handle().onCover();
         }
     }
 
     @Override
     public boolean isCovered() {
-        return place != null && place.playback().plays();
+        return playback != null && playback.plays();
     }
 
     @Override
@@ -146,12 +155,12 @@ final class SocketListener implements SeatEvents, Session {
         participant = name;
         seated = true;
         sockets.env.counters().get("socket_listeners").add(1);
-        if (place == null) {
+        if (playback == null) {
             sockets.voice.threadPace().onJoin();
-            enter(room).playback().seat();
+            enter(room).seat();
             client.onOpened(this, "");
         } else {
-            place.playback().seat();
+            playback.seat();
             client.onChanged();
         }
     }
@@ -174,7 +183,7 @@ final class SocketListener implements SeatEvents, Session {
 
     @Override
     public Status status() {
-        SocketListeners.Crowd crowd = place == null ? null : place.crowd();
+        SocketListeners.Crowd crowd = playback == null ? null : playback.crowd;
         return Status.ofListener(
                 crowd == null ? 0 : crowd.room,
                 participant,
@@ -196,19 +205,16 @@ final class SocketListener implements SeatEvents, Session {
     @Override
     public void close() {
         handle().close();
-        if (place != null) {
+        if (playback != null) {
             sockets.env.counters().get("socket_listeners").add(seated ? -1 : 0);
-            place.playback().close();
-            place.crowd().leave();
-            place = null;
+            playback.close();
+            playback = null;
         }
     }
 
-    private Place enter(long room) {
-        SocketListeners.Crowd crowd = listeners.enter(room, form.takes());
-        place = new Place(
-                crowd, new SocketPlayback(sockets.env, channel, crowd.wavesOf(channel), behind, form.withPlaces()));
-        return place;
+    private SocketPlayback enter(long room) {
+        playback = new SocketPlayback(listeners, channel, room, form, true, behind);
+        return playback;
     }
 
     /** With a fresh ticket. */

@@ -3,6 +3,7 @@ package com.stagecast.relay.edge.socket;
 import com.stagecast.relay.edge.session.Client;
 import com.stagecast.relay.edge.session.Courier;
 import com.stagecast.relay.edge.session.Credential;
+import com.stagecast.relay.media.message.MessageBoard;
 import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Waves;
 import com.stagecast.relay.media.voice.local.LocalListeners;
@@ -50,9 +51,10 @@ final class SocketListeners {
                 .apply(events -> sockets.voice.local().standBy(ticket.bytes(), events));
     }
 
-    Crowd enter(long room, Takes takes) {
+    Crowd enter(long room, Takes takes, int interests) {
         Crowd crowd = crowds.computeIfAbsent(new Feed(room, takes), Crowd::new);
         crowd.size++;
+        crowd.audio.messages().ask(interests);
         return crowd;
     }
 
@@ -79,7 +81,12 @@ final class SocketListeners {
             return audio.schedule().ageNs();
         }
 
-        void leave() {
+        MessageBoard board() {
+            return audio.messages().board();
+        }
+
+        void leave(int interests) {
+            audio.messages().unask(interests);
             if (--size == 0) {
                 crowds.remove(feed);
                 audio.close();
@@ -90,7 +97,8 @@ final class SocketListeners {
             Courier courier = couriers.computeIfAbsent(
                     thread, _ -> Courier.besideOtherWork(sockets.env, thread, sockets.voice.threadPace()));
             Schedule schedule = audio.schedule();
-            return new Waves<>(schedule, (form, behind) -> new SocketWave(sockets, courier, schedule, form, behind));
+            return new Waves<>(
+                    schedule, (form, behind) -> new SocketWave(sockets, courier, schedule, this::board, form, behind));
         }
     }
 }

@@ -32,6 +32,7 @@ public final class Sockets {
     final Signposts signposts;
     final Counters httpCounters;
     final StatusQueue statusQueue;
+    final SocketListeners listeners = new SocketListeners(this);
     final OtherMachines otherMachines = new OtherMachines(this);
 
     private final Map<EventExecutor, Seconds> seconds = new ConcurrentHashMap<>();
@@ -57,14 +58,19 @@ public final class Sockets {
             Signalling.Openers openers,
             Resources resources,
             Address ownVoice) {
-        SocketListeners listeners = new SocketListeners(this);
-        routes.webSocket("/v1/listen", request -> listening(listeners, request));
-        routes.webSocket("/v1/standby", request -> standingBy(listeners, Form.of(request)));
+        routes.webSocket("/v1/listen", request -> listening(request));
+        routes.webSocket("/v1/standby", request -> standingBy(Form.of(request)));
         routes.webSocket("/v1/speak", request -> speaking(doorman, speaker, request));
         routes.webSocket(
                 "/v1/play",
                 request -> new BrowserSocket(
-                        this, new SocketOffer(this, openers, resources, Address.of(request.remote()))));
+                        this,
+                        new SocketOffer(this, openers, resources, Address.of(request.remote())),
+                        Form.interestsOf(request)));
+        routes.webSocket(
+                "/v1/messages",
+                request -> new BrowserSocket(
+                        this, (name, _, client) -> resources.followStandby(name, client), Form.interestsOf(request)));
         routes.webSocket(
                 "/v1/follow", _ -> new BrowserSocket(this, (name, _, client) -> resources.follow(name, client)));
         routes.webSocket(
@@ -85,13 +91,13 @@ public final class Sockets {
     }
 
     /** The socket must not keep the request, which may be large. */
-    private BrowserSocket listening(SocketListeners listeners, Request request) {
+    private BrowserSocket listening(Request request) {
         Address from = Address.of(request.remote());
         Form form = Form.of(request);
         return new BrowserSocket(this, (token, channel, client) -> listeners.seat(from, token, form, channel, client));
     }
 
-    private BrowserSocket standingBy(SocketListeners listeners, Form form) {
+    private BrowserSocket standingBy(Form form) {
         return new BrowserSocket(this, (ticket, channel, client) -> listeners.standBy(ticket, form, channel, client));
     }
 

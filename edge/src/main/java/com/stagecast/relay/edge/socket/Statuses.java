@@ -3,6 +3,7 @@ package com.stagecast.relay.edge.socket;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.edge.session.Session;
@@ -13,6 +14,7 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the status that each socket gets every second, on the voice server's thread. It is streamed, since a tree costs more. */
 final class Statuses {
@@ -24,9 +26,14 @@ final class Statuses {
 
     private Statuses() {}
 
-    /** A listener is told of the other machines only when they are news to it, or when it must move. */
+    /** A listener is told of the other machines only when they are news to it, or when it must move. {@code withMessages} is the session of a WebRTC listener that wants those. */
     static String write(
-            Sockets sockets, Session.Status status, Question question, boolean mustMove, boolean machinesAreNews) {
+            Sockets sockets,
+            Session.Status status,
+            Question question,
+            boolean mustMove,
+            boolean machinesAreNews,
+            @Nullable Session withMessages) {
         Room room = sockets.voice.mesh().catalog().room(status.room());
         Floor floor = room == null ? Floor.FREE : floorFor(status, room);
         StringWriter text = new StringWriter(USUAL_CHARS);
@@ -79,6 +86,9 @@ final class Statuses {
             if (status.rtpOffset().isPresent()) {
                 json.writeNumberField("rtpOffset", status.rtpOffset().getAsInt());
             }
+            if (withMessages != null) {
+                writeForMessages(sockets, withMessages, json);
+            }
             if (status.speaks()) {
                 json.writeBooleanField("ready", status.ready());
                 json.writeNumberField("boundTo", status.boundTo());
@@ -96,6 +106,17 @@ final class Statuses {
             throw new UncheckedIOException(impossible);
         }
         return text.toString();
+    }
+
+    private static void writeForMessages(Sockets sockets, Session session, JsonGenerator json) throws IOException {
+        Session.Rtp rtp = session.rtp();
+        if (rtp != null) { // A message's capture time is dated earlier by the skew, as a frame's is.
+            json.writeNumberField("rtpNow", rtp.timestampAt().applyAsInt(sockets.env.nowNs() + Timing.WALL_SKEW_NS));
+        }
+        for (String name : session.standbys()) {
+            Node standby = sockets.voice.mesh().catalog().node(name);
+            json.writeStringField("standbyUrl", standby == null ? null : sockets.signposts.urlOf(standby));
+        }
     }
 
     /** The holder keeps the floor through a cue. */

@@ -1,5 +1,6 @@
 package com.stagecast.relay.edge.whep;
 
+import com.stagecast.relay.edge.session.Session;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Wave;
@@ -195,6 +196,10 @@ final class Cohort extends Wave implements Tempo {
     /** See {@link Timeline#offset}. Empty before the first frame. */
     OptionalInt offset() {
         return timeline.grant() == 0 ? OptionalInt.empty() : OptionalInt.of(timeline.offset());
+    }
+
+    Session.Rtp rtp(String owner) {
+        return new Session.Rtp(terms.wishes().takes(), captureNs -> timeline.timestampAt(captureNs), owner);
     }
 
     long ageNs() {

@@ -10,6 +10,7 @@ import com.stagecast.relay.edge.webrtc.Connection;
 import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.media.voice.local.SeatEvents;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.listen.Signals;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -232,6 +233,16 @@ final class Player implements Session, Connection.Events {
     @Override
     public void renew(Renewed done) {
         admission.seat().renew(receipt -> done.accept(receipt, new byte[0]));
+    }
+
+    @Override
+    public Signals.@Nullable Answer signal(Signals signals) {
+        return admission.seat().signal(signals);
+    }
+
+    @Override
+    public Rtp rtp() {
+        return cohort.stream.rtp("");
     }
 
     @Override

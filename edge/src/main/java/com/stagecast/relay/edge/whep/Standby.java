@@ -3,6 +3,7 @@ package com.stagecast.relay.edge.whep;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.edge.ice.IceCredentials;
+import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.edge.webrtc.WebRtcPort;
 import com.stagecast.relay.media.roll.Absences;
 import com.stagecast.relay.media.voice.VoiceServer;
@@ -143,7 +144,8 @@ final class Standby implements Absences.Watcher {
             cohorts.put(terms.id(), cohort);
         }
         Ward ward = new Ward(this, cohort, credentials, name);
-        playback.resources.standBy(name, ward::end);
+        playback.resources.standBy(
+                name, new Resources.StandingBy(terms.room(), cohort.stream.rtp(cohort.owner), ward::end));
         cohort.wards.add(ward);
         wards.put(ward.id(), ward);
         env.counters().get("whep_standing_by").set(wards.size());

@@ -46,6 +46,11 @@ public final class Shortcut {
         tls = handler == null ? null : handler.engine();
     }
 
+    /** Whether the kernel has taken all that was written. */
+    public boolean isClear() {
+        return waiting != null && waiting.totalPendingWriteBytes() == 0 && channel.isWritable();
+    }
+
     /** Sends all that remains in a direct buffer. Returns false, having sent nothing, if the client has stalled or left. */
     public boolean offer(ByteBuffer messages) {
         if (socket == null

@@ -38,6 +38,9 @@ public final class SimSockets {
     /** The servers that browsers cannot reach, like those that joined with no certificate. */
     final Set<String> withoutUrl = new HashSet<>();
 
+    /** What the sockets that are opened from now on want besides audio. */
+    public int interests;
+
     private final SimCluster cluster;
     private final Map<VoiceServer, SocketListeners> edges = new HashMap<>();
 
@@ -58,7 +61,11 @@ public final class SimSockets {
                 new BrowserSocket(
                         edge.sockets,
                         (text, channel, client) -> edge.seat(
-                                Address.ipv4(0x0b000001, 1), text, new Form(false, Takes.ONE_STREAM), channel, client)),
+                                Address.ipv4(0x0b000001, 1),
+                                text,
+                                new Form(false, Takes.ONE_STREAM, interests),
+                                channel,
+                                client)),
                 token,
                 events);
     }
@@ -76,7 +83,7 @@ public final class SimSockets {
                 new BrowserSocket(
                         edge.sockets,
                         (text, channel, client) ->
-                                edge.standBy(text, new Form(false, Takes.ONE_STREAM), channel, client)),
+                                edge.standBy(text, new Form(false, Takes.ONE_STREAM, interests), channel, client)),
                 ticket,
                 events);
     }
@@ -85,8 +92,8 @@ public final class SimSockets {
         return edges.computeIfAbsent(node.machine(VoiceServer.class), voice -> {
             EdgeConfig config = new EdgeConfig(
                     node.node().address(), other -> withoutUrl.contains(other.name()) ? null : other.name(), null);
-            return new SocketListeners(
-                    new Sockets(node.context(), voice, new Signposts(node.node(), voice, config), new Counters()));
+            return new Sockets(node.context(), voice, new Signposts(node.node(), voice, config), new Counters())
+                    .listeners;
         });
     }
 

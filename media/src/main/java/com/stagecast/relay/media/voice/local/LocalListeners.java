@@ -8,6 +8,7 @@ import com.stagecast.relay.media.voice.credential.Pass;
 import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.load.OwnLink;
 import com.stagecast.relay.media.voice.room.Audience;
+import com.stagecast.relay.media.voice.room.AudienceMessages;
 import com.stagecast.relay.media.voice.room.Audiences;
 import com.stagecast.relay.media.voice.room.Outlet;
 import com.stagecast.relay.media.voice.seat.Rules;
@@ -215,6 +216,10 @@ public final class LocalListeners {
 
         public Schedule schedule() {
             return outlet.broadcast().schedule;
+        }
+
+        public AudienceMessages messages() {
+            return audience.messages;
         }
 
         @Override

@@ -1,0 +1,97 @@
+import type { Listener, ListenerEvents, RoomMessage } from "../src/index.js";
+import { element, show } from "./elements.js";
+
+const CAPTION_TOPIC = "caption";
+
+/** Time to read two lines. */
+const CAPTION_MS = 6000;
+
+/**
+ * What a listener sees and does besides listening: captions, retained values, reactions, its hand and its delay. Anybody with
+ * the floor can send a message, so all of it is shown as text.
+ */
+export class Audience {
+  readonly #delay = element<HTMLInputElement>("delay");
+  readonly #values = new Map<string, string>();
+  readonly #reactions = new Map<string, HTMLElement>();
+  #captionTimer: ReturnType<typeof setTimeout> | undefined;
+  #wasLowered = false;
+
+  constructor(
+    private readonly listener: () => Listener | undefined,
+    private readonly onChange: () => void,
+  ) {
+    this.#delay.oninput = onChange;
+    element("hand").onclick = () => {
+      this.#wasLowered = false;
+      if (listener()?.isHandRaised) listener()?.lowerHand();
+      else listener()?.raiseHand();
+      onChange();
+    };
+  }
+
+  /** Forgets what the last listener was told, and gives the events for the next. */
+  begin(): ListenerEvents {
+    this.#values.clear();
+    this.#reactions.clear();
+    this.#wasLowered = false;
+    for (const id of ["values", "reactions", "caption", "listeners"]) element(id).replaceChildren();
+    return {
+      onMessage: (message) => this.#onMessage(message),
+      onListenerCount: (count) => show("listeners", count.toLocaleString()),
+      onReactions: (totals) => {
+        for (const [name, total] of totals)
+          this.#reactionButton(name).textContent = `${name} ${total.toLocaleString()}`;
+      },
+      onHandLowered: () => {
+        this.#wasLowered = true;
+        this.onChange();
+      },
+    };
+  }
+
+  /** Somebody who speaks must hear the room live. */
+  render(isSpeaking: boolean): void {
+    const listener = this.listener();
+    const delayMs = isSpeaking ? 0 : Math.round(1000 * this.#delay.valueAsNumber);
+    if (listener && listener.delayMs !== delayMs) listener.delayMs = delayMs;
+    this.#delay.disabled = isSpeaking;
+    this.#delay.ariaValueText = delayMs > 0 ? `${delayMs / 1000} s` : "None";
+    show("delay-value", this.#delay.ariaValueText);
+    show("hand", listener?.isHandRaised ? "Lower your hand" : "Raise your hand");
+    show("hand-news", this.#wasLowered ? "Your hand was lowered." : "");
+    element("audience").hidden = !listener;
+    element("listeners-row").hidden = !listener || !element("listeners").textContent;
+  }
+
+  #onMessage({ topic, text, retain }: RoomMessage): void {
+    if (topic === CAPTION_TOPIC) {
+      show("caption", text);
+      clearTimeout(this.#captionTimer);
+      this.#captionTimer = setTimeout(() => show("caption", ""), CAPTION_MS);
+    } else if (retain) {
+      if (text) this.#values.set(topic, text);
+      else this.#values.delete(topic);
+      element("values").replaceChildren(...[...this.#values].map(([name, value]) => row(name, value)));
+    }
+  }
+
+  #reactionButton(name: string): HTMLElement {
+    let button = this.#reactions.get(name);
+    if (!button) {
+      button = Object.assign(document.createElement("button"), { type: "button", dir: "auto" });
+      button.onclick = () => this.listener()?.react(name);
+      this.#reactions.set(name, button);
+      element("reactions").append(button);
+    }
+    return button;
+  }
+}
+
+function row(topic: string, text: string): HTMLElement {
+  const cell = (tag: "dt" | "dd", textContent: string) =>
+    Object.assign(document.createElement(tag), { textContent, dir: "auto" });
+  const made = document.createElement("div");
+  made.append(cell("dt", topic), cell("dd", text));
+  return made;
+}
