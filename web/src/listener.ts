@@ -217,7 +217,7 @@ export class Listener extends Keeper {
         const link = this.#heard;
         const player = link && (this.#voicesOf(link) ?? this.#splices.get(link)?.player);
         this.#lagMs = (player ? player.lagMs(participant) : link && rtpLagMs(link)) ?? this.#lagMs;
-        return this.#lagMs;
+        return this.#lagMs + this.#output.deviceMs;
       },
     });
   }
@@ -384,6 +384,7 @@ export class Listener extends Keeper {
 
   #play(link: Link): void {
     this.#heard = link;
+    if (this.#events.onMessage) this.#output.measureDevice();
     this.#output.play(this.#streamOf(link));
   }
 }

@@ -13,6 +13,8 @@ export class Output {
   #delayMs = 0;
   /** Only while there is a delay, since it takes 23 MB. */
   #sound: DelayedSound | undefined;
+  /** An element does not say how long its device takes, and a context does. */
+  #device: AudioContext | undefined;
   #events: { atMs: number; atS: number; tell(): void }[] = [];
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -48,6 +50,16 @@ export class Output {
     if (heard) this.onStream(heard);
   }
 
+  /** It takes a moment until the device's latency is known. */
+  measureDevice(): void {
+    this.#device ??= new AudioContext();
+  }
+
+  /** From the element to the ear, as far as the browser knows. */
+  get deviceMs(): number {
+    return 1000 * ((this.#device?.baseLatency ?? 0) + (this.#device?.outputLatency ?? 0));
+  }
+
   /** Tells of something that belongs to the sound which goes into the delay now, when that sound comes out. */
   after(tell: () => void): void {
     this.#events.push({ atMs: performance.now(), atS: this.#sound?.nowS ?? Number.NaN, tell });
@@ -59,6 +71,8 @@ export class Output {
     this.#events = [];
     clearTimeout(this.#timer);
     this.#closeSound();
+    void this.#device?.close();
+    this.#device = undefined;
     this.play(undefined);
   }
 

@@ -42,7 +42,7 @@ export class RoomNews {
     const wanted = { messages: events.onMessage, listeners: events.onListenerCount, reactions: events.onReactions };
     const words = Object.entries(wanted).flatMap(([word, callback]) => (callback ? word : []));
     this.wants = words.length > 0 ? `wants=${words.join()}` : "";
-    this.signaller = new Signaller(() => notify(() => events.onHandLowered?.()));
+    this.signaller = new Signaller(events.onReactions !== undefined, () => notify(() => events.onHandLowered?.()));
     this.#inbox = new Inbox({
       onMessage: (message) => sound.tell(() => events.onMessage?.(message)),
       onMissed: (sender, count) => sound.tell(() => events.onMessagesMissed?.(sender, count)),

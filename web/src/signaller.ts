@@ -3,12 +3,16 @@ import type { Line } from "./line.js";
 const MAX_NAME_BYTES = 32;
 const MOST_IN_BATCH = 20;
 
+/** Every other status. A hand must be stated every 3 s. */
+const LONGEST_WAIT_MS = 1500;
+
 /** What a seat holds after its listener's signals. docs/protocol-web.md has the fields. */
 export interface SignalsAnswer {
   batch: number;
   turn: number;
   raisedAtMs: number;
   nowMs: number;
+  waitMs: number;
 }
 
 type Server = Pick<Line, "order">;
@@ -25,8 +29,14 @@ export class Signaller {
   #hand = { turn: 0, sinceMs: 0, raisedAtMs: 0, confirmedAtMs: 0 };
   #server: Server | undefined;
   #answeredTurn = 0;
+  #sentMs = -Infinity;
+  #waitMs = 0;
 
-  constructor(private readonly onHandLowered: () => void) {}
+  /** A seat earns its reactions from its first signals on, so one that `mayReact` sends those at once. */
+  constructor(
+    private readonly mayReact: boolean,
+    private readonly onHandLowered: () => void,
+  ) {}
 
   get isHandUp(): boolean {
     return this.#hand.turn % 2 === 1;
@@ -48,7 +58,9 @@ export class Signaller {
 
   /** A hand that is up is restated each time, and the answer says whether it still is. */
   onStatus(server: Server): void {
-    if (server !== this.#server) {
+    const isNew = server !== this.#server;
+    if (!isNew && performance.now() - this.#sentMs < this.#waitMs) return;
+    if (isNew) {
       // The last server may have counted what it left unanswered, so no other gets that.
       this.#server = server;
       this.#unanswered = new Map();
@@ -59,7 +71,9 @@ export class Signaller {
       [this.#unanswered, this.#waiting] = [this.#waiting, new Map()];
     }
     const { turn, sinceMs, raisedAtMs, confirmedAtMs } = this.#hand;
-    if (this.#unanswered.size === 0 && !this.isHandUp && turn === this.#answeredTurn) return;
+    const hasNews = this.#unanswered.size > 0 || this.isHandUp || turn !== this.#answeredTurn;
+    if (!hasNews && !(isNew && this.mayReact)) return;
+    this.#sentMs = performance.now();
     const ageMs = this.isHandUp && raisedAtMs === 0 ? Math.round(performance.now() - sinceMs) : 0;
     const reactions = Object.fromEntries(this.#unanswered);
     server.order(
@@ -67,8 +81,9 @@ export class Signaller {
     );
   }
 
-  onAnswer(server: Server, { batch, turn, raisedAtMs, nowMs }: SignalsAnswer): void {
+  onAnswer(server: Server, { batch, turn, raisedAtMs, nowMs, waitMs }: SignalsAnswer): void {
     if (server !== this.#server) return;
+    this.#waitMs = Math.min(waitMs, LONGEST_WAIT_MS);
     if (batch === this.#batch) this.#unanswered = new Map();
     this.#answeredTurn = Math.max(this.#answeredTurn, turn);
     if (turn !== this.#hand.turn || !this.isHandUp) return;

@@ -152,7 +152,7 @@ test("a browser caster's messages all arrive though one of its servers is killed
 
 test("the room page shows captions, values and reactions as text, and has a hand and a delay", async (t) => {
   const markup = "<img src=x onerror=alert(1)><b>Goal!</b>";
-  const room = await studio.room();
+  const room = await studio.room("--reactions=clap,<u>wow");
   await cluster.run("message", "send", room, "score", "<i>2–1</i>", "--retain");
   const link = `${await cluster.url("cell-1-1")}/#token=${await cluster.token(room, "guest")}`;
   const zoe = await Visitor.open(t, studio.browser, link, "Zoë");
@@ -161,5 +161,21 @@ test("the room page shows captions, values and reactions as text, and has a hand
 
   await cluster.run("message", "send", room, "caption", markup);
   await zoe.sees(new RegExp(markup.replace(/[()]/g, "\\$&")));
-  assert.equal(await zoe.page.locator("main img, main b, main i").count(), 0);
+
+  for (let i = 0; i < 3; i++) await zoe.page.getByRole("button", { name: /^<u>wow/ }).click();
+  await zoe.sees(/clap 0\s+<u>wow 3/);
+  assert.equal(await zoe.page.locator("main img, main b, main i, main u").count(), 0);
+
+  await zoe.press("Raise your hand");
+  await eventually("the hand", async () => (await cluster.run("hands", "list", room)).includes("Zoë"));
+  await cluster.run("hands", "lower", room);
+  await zoe.sees(/Raise your hand\s+Your hand was lowered/);
+
+  await zoe.page.getByLabel("Delay").fill("60");
+  await cluster.run("message", "send", room, "score", "3–1", "--retain");
+  await cluster.run("room", "end", room);
+  await zoe.sees(/60 s\s+score\s+<i>2–1[\s\S]*Connected[\s\S]*Path\s+–/);
+  await zoe.page.getByLabel("Delay").fill("0");
+  await zoe.sees(/The show is over/);
+  assert.equal(await zoe.page.locator("#values dd").textContent(), "3–1");
 });

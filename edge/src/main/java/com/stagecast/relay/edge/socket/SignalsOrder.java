@@ -33,7 +33,8 @@ final class SignalsOrder {
                 .put("batch", answer.batch())
                 .put("turn", answer.turn())
                 .put("raisedAtMs", answer.raisedAtMs())
-                .put("nowMs", answer.nowMs());
+                .put("nowMs", answer.nowMs())
+                .put("waitMs", answer.waitMs());
     }
 
     private static long whole(JsonNode number, long most) {

@@ -8,11 +8,16 @@ import com.stagecast.relay.media.voice.delivery.Schedule;
 import com.stagecast.relay.media.voice.delivery.Waves;
 import com.stagecast.relay.media.voice.local.LocalListeners;
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.listen.ReactionTotals;
 import com.stagecast.relay.protocol.listen.Takes;
+import com.stagecast.relay.protocol.message.Interests;
+import com.stagecast.relay.protocol.message.RoomValue;
 import com.stagecast.relay.protocol.wire.Reason;
+import com.stagecast.relay.protocol.wire.Writer;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
@@ -83,6 +88,15 @@ final class SocketListeners {
 
         MessageBoard board() {
             return audio.messages().board();
+        }
+
+        /** Totals of 0, from which a page learns the room's names. */
+        RoomValue noReactionsYet() {
+            Map<String, Long> totals = new LinkedHashMap<>();
+            sockets.voice.local().reactions(room).forEach(name -> totals.put(name, 0L));
+            return new RoomValue(
+                    Interests.REACTIONS,
+                    new ReactionTotals(totals).write(new Writer()).toBytes());
         }
 
         void leave(int interests) {

@@ -109,6 +109,10 @@ final class SocketPlayback extends MemberWave.Member<SocketPlayback> {
             if (withRetained && (interests & Interests.MESSAGES) != 0) {
                 items.addAll(board.retained());
             }
+            if ((interests & Interests.REACTIONS) != 0
+                    && board.valuesFor(Interests.REACTIONS).isEmpty()) {
+                items.add(crowd.noReactionsYet());
+            }
             items.addAll(new ItemCursor(interests).advanceTo(board, env.nowNs()));
             send(items);
         }
