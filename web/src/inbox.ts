@@ -41,8 +41,8 @@ interface Stay {
 export interface InboxEvents {
   onMessage(message: RoomMessage): void;
   onMissed(sender: MessageSender, count: number): void;
-  /** How long after its capture this participant's sound, or the room's, is being played. */
-  lagMs(participant: string): number;
+  /** How long after its capture this moment of a participant's sound, or of the room's, is played. */
+  lagMs(participant: string, captureMs: number): number;
 }
 
 /**
@@ -162,10 +162,12 @@ class Run {
       const held = this.#held.get(this.#done + 1);
       const fenceMs = this.#fenceMs;
       if (!held || fenceMs <= 0) return { waitMs: this.#patienceMs, needsFence: held !== undefined };
-      const { captureMs = -Infinity } = held;
-      const playedInMs = captureMs + this.events.lagMs(this.#sender.participant) - performance.now();
+      const { captureMs } = held;
+      const playedMs = captureMs === undefined ? 0 : captureMs + this.events.lagMs(this.#sender.participant, captureMs);
+      const playedInMs = playedMs - performance.now();
       const waitMs = Math.min(playedInMs, fenceMs - BEFORE_FENCE_MS);
-      if (waitMs > 0) return { waitMs: Math.min(waitMs, LOOK_MS), needsFence: waitMs < playedInMs };
+      if (waitMs > 0)
+        return { waitMs: Math.min(waitMs, LOOK_MS), needsFence: waitMs < playedInMs && fenceMs < ASK_EVERY_MS };
       this.#held.delete(++this.#done);
       this.events.onMessage({ ...held, sender: this.#sender });
     }

@@ -33,6 +33,9 @@ const UNFED_MS = 1500;
 /** A standby that was not reached at the start never is. Each new try waits twice as long, since it may stay out of reach. */
 const FIRST_STANDBY_WAIT_MS = 4000;
 
+/** Sound comes out of a decoder this much later than its frame says. */
+const OPUS_LOOK_AHEAD_MS = 6.5;
+
 export interface ListenerEvents extends Events, RoomNewsEvents {
   /** Called with the room's audio whenever that is another stream, for a level meter or a recorder. */
   onStream?(stream: MediaStream): void;
@@ -213,11 +216,11 @@ export class Listener extends Keeper {
   #openNews(): RoomNews {
     return new RoomNews(this.#events, {
       tell: (event) => this.#tell(event),
-      lagMs: (participant) => {
+      lagMs: (participant, captureMs) => {
         const link = this.#heard;
         const player = link && (this.#voicesOf(link) ?? this.#splices.get(link)?.player);
-        this.#lagMs = (player ? player.lagMs(participant) : link && rtpLagMs(link)) ?? this.#lagMs;
-        return this.#lagMs + this.#output.deviceMs;
+        this.#lagMs = (player ? player.lagMs(participant, captureMs) : link && rtpLagMs(link)) ?? this.#lagMs;
+        return this.#lagMs + OPUS_LOOK_AHEAD_MS + this.#output.deviceMs;
       },
     });
   }

@@ -1,4 +1,4 @@
-import { Inbox } from "./inbox.js";
+import { Inbox, type InboxEvents } from "./inbox.js";
 import type { Line, News, Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
@@ -23,7 +23,7 @@ export interface RoomNewsEvents {
 export interface Sound {
   /** Runs a callback of the application's when the sound that now leaves the buffer is heard. */
   tell(event: () => void): void;
-  lagMs(participant: string): number;
+  lagMs: InboxEvents["lagMs"];
 }
 
 /** All that passes between a listener and its room besides sound. It outlives connections. */

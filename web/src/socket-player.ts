@@ -53,10 +53,10 @@ export class SocketPlayer {
     for (const { playhead } of this.#tracks()) playhead.keepAll(this.#context.currentTime);
   }
 
-  /** How long after its capture this voice is being played, or else whichever came last. */
-  lagMs(participant: string): number | undefined {
+  /** How long after its capture a moment of this voice is played, or else of whichever came last. */
+  lagMs(participant: string, captureMs: number): number | undefined {
     const voice = [...this.#voices.values()].findLast((track) => participant && track.participant === participant);
-    return (voice ?? this.#last)?.lag.ms;
+    return (voice ?? this.#last)?.lag.at(captureMs);
   }
 
   /** The latency of the last frame since this was last called. */

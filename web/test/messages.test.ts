@@ -167,14 +167,14 @@ test("the room page shows captions, values and reactions as text, and has a hand
   assert.equal(await zoe.page.locator("main img, main b, main i, main u").count(), 0);
 
   await zoe.press("Raise your hand");
-  await eventually("the hand", async () => (await cluster.run("hands", "list", room)).includes("Zoë"));
-  await cluster.run("hands", "lower", room);
+  await eventually("the hand", async () => (await cluster.run("room", "hands", room)).includes("Zoë"));
+  await cluster.run("room", "lower-hands", room);
   await zoe.sees(/Raise your hand\s+Your hand was lowered/);
 
   await zoe.page.getByLabel("Delay").fill("60");
   await cluster.run("message", "send", room, "score", "3–1", "--retain");
   await cluster.run("room", "end", room);
-  await zoe.sees(/60 s\s+score\s+<i>2–1[\s\S]*Connected[\s\S]*Path\s+–/);
+  await zoe.sees(/score\s+<i>2–1[\s\S]*60 s[\s\S]*Connected[\s\S]*Path\s+–/);
   await zoe.page.getByLabel("Delay").fill("0");
   await zoe.sees(/The show is over/);
   assert.equal(await zoe.page.locator("#values dd").textContent(), "3–1");
