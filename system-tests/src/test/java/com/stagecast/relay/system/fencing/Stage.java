@@ -21,6 +21,7 @@ import com.stagecast.relay.protocol.speak.Cue;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.speak.SpeakerEvents;
@@ -59,6 +60,8 @@ final class Stage {
     final List<Cued> cues = new ArrayList<>();
     final List<Told> told = new ArrayList<>();
     final List<Played> played = new ArrayList<>();
+
+    final Map<String, SpeakerMachine> speakers = new HashMap<>();
 
     private final Map<Address, String> clientNames = new HashMap<>();
     private final Map<String, Long> delaysTo = new HashMap<>();
@@ -132,32 +135,38 @@ final class Stage {
 
     void speak(String name, String token) {
         SimProcess process = client(name);
-        talk(
-                name,
-                process,
-                process.run(new SpeakerMachine(
-                        process, cluster.relay(), token, SpeakerOptions.DEFAULT, new SpeakerEvents() {
-                            @Override
-                            public void onFloor(long grant) {
-                                told.add(new Told(world.nowNs(), name, grant));
-                            }
+        SpeakerMachine speaker = process.run(new SpeakerMachine(
+                process, cluster.relay(), token, SpeakerOptions.DEFAULT, new SpeakerEvents() {
+                    @Override
+                    public void onFloor(long grant) {
+                        told.add(new Told(world.nowNs(), name, grant));
+                    }
 
-                            @Override
-                            public void onCue(Cue cue, long atNs) {
-                                cues.add(new Cued(name, cue, world.nowNs() + atNs - process.nowNs()));
-                            }
-                        })));
+                    @Override
+                    public void onCue(Cue cue, long atNs) {
+                        cues.add(new Cued(name, cue, world.nowNs() + atNs - process.nowNs()));
+                    }
+                }));
+        speakers.put(name, speaker);
+        talk(name, process, speaker);
     }
 
     void listen(String name, String cell) {
+        listen(
+                name,
+                cell,
+                frame -> played.add(
+                        new Played(world.nowNs(), name, new String(frame.payload(), StandardCharsets.UTF_8), frame)));
+    }
+
+    void listen(String name, String cell, ListenerEvents events) {
         SimProcess process = client(name);
         process.run(new ListenerMachine(
                 process,
                 cluster.relay(),
                 cluster.token(name, ROOM, Claims.Access.LISTENER),
                 ListenerOptions.DEFAULT.preferring(cell),
-                frame -> played.add(
-                        new Played(world.nowNs(), name, new String(frame.payload(), StandardCharsets.UTF_8), frame))));
+                events));
     }
 
     void harm(Harm newHarm) {

@@ -3,6 +3,9 @@ package com.stagecast.relay.system.listen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.protocol.listen.SpeakerState;
+import com.stagecast.relay.protocol.message.Interests;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -32,6 +35,12 @@ final class Phone implements ListenerEvents {
     final List<Cause> causes = new ArrayList<>();
     final List<ListenerState> states = new ArrayList<>();
     final List<SpeakerState> speakers = new ArrayList<>();
+
+    /** Each message's number, or minus a count of missed ones, as they were told. */
+    final List<Long> told = new ArrayList<>();
+
+    final List<RoomMessage> messages = new ArrayList<>();
+    final List<Integer> counts = new ArrayList<>();
 
     long uplinkNs;
     long downlinkNs;
@@ -153,6 +162,32 @@ final class Phone implements ListenerEvents {
     @Override
     public FrameUse frameUse() {
         return frameUse.get();
+    }
+
+    @Override
+    public boolean wantsMessages() {
+        return (show.interests & Interests.MESSAGES) != 0;
+    }
+
+    @Override
+    public void onMessage(RoomMessage message) {
+        told.add(message.number());
+        messages.add(message);
+    }
+
+    @Override
+    public void onMessagesMissed(MessageSender sender, long count) {
+        told.add(-count);
+    }
+
+    @Override
+    public boolean wantsListenerCount() {
+        return (show.interests & Interests.LISTENER_COUNT) != 0;
+    }
+
+    @Override
+    public void onListenerCount(int listeners) {
+        counts.add(listeners);
     }
 
     @Override

@@ -101,7 +101,7 @@ class SharedLinkTest {
     }
 
     /** The link carries the first element's share of what they need at one frame a datagram. */
-    private static void shareLink(Show show, List<Phone> inside, double[] share, int queueMs) {
+    static void shareLink(Show show, List<Phone> inside, double[] share, int queueMs) {
         double need = inside.size() * 50 * 139;
         long[] freeNs = {0};
         int[] length = {0};

@@ -13,6 +13,7 @@ import com.stagecast.relay.media.voice.VoiceOptions;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
@@ -65,6 +66,9 @@ final class Show {
 
     /** How long a datagram takes unless it is a phone's. */
     ToLongBiFunction<Address, Address> delayNs = (_, _) -> LAN_NS;
+
+    /** What the next phones ask for besides audio. */
+    int interests = Interests.NONE;
 
     boolean talking = true;
     int frameUs = 20_000;
