@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
+import com.stagecast.relay.protocol.wire.MalformedException;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -94,6 +95,9 @@ final class BrokerMessages {
      * @return false if there is no such room, or its speaker could not be heard now
      */
     boolean offer(long id, RoomMessage message) {
+        if (!message.isInRange()) {
+            throw new MalformedException("a message's number, topic or data is out of range");
+        }
         long now = env.nowNs();
         Room room = catalog.room(id);
         MessageSender sender = message.sender();

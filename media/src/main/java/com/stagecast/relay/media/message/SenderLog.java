@@ -8,6 +8,8 @@ import com.stagecast.relay.protocol.wire.FrameBuffer;
 import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Timing;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,6 +120,7 @@ public final class SenderLog {
         }
         if (isLatest) {
             retained.put(message.topic(), message);
+            forgetBeyondLimit();
         }
         held.put(number, message);
         last = Math.max(last, number);
@@ -206,6 +209,16 @@ public final class SenderLog {
                     each.remove();
                 }
             }
+        }
+    }
+
+    /** Only a sender that breaks its limit has so many. */
+    private void forgetBeyondLimit() {
+        List<RoomMessage> values =
+                retained.values().stream().filter(each -> !each.clears()).toList();
+        if (values.size() > Manifest.MAX_LISTED) {
+            retained.remove(Collections.min(values, Comparator.comparingLong(RoomMessage::number))
+                    .topic());
         }
     }
 

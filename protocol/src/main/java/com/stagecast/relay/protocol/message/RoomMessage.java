@@ -76,6 +76,15 @@ public record RoomMessage(
         }
     }
 
+    /** Whether every hop can read it. */
+    public boolean isInRange() {
+        return number > 0
+                && number <= MAX_NUMBER
+                && !topic.isEmpty()
+                && topic.getBytes(UTF_8).length <= MAX_TOPIC_BYTES
+                && data.length <= MAX_DATA_BYTES;
+    }
+
     public boolean hasCapture() {
         return captureNs != NO_CAPTURE;
     }
@@ -131,14 +140,11 @@ public record RoomMessage(
                 : (flags & CAPTURED_AFTER) != 0 ? sentNs + spanNs(in) : NO_CAPTURE;
         String topic = in.text();
         byte[] data = in.bytes();
-        if (number == 0
-                || number > MAX_NUMBER
-                || topic.isEmpty()
-                || topic.getBytes(UTF_8).length > MAX_TOPIC_BYTES
-                || data.length > MAX_DATA_BYTES) {
+        RoomMessage message = new RoomMessage(sender, number, sentNs, captureNs, topic, data, (flags & RETAIN) != 0);
+        if (!message.isInRange()) {
             throw new MalformedException("a message's number, topic or data is out of range");
         }
-        return new RoomMessage(sender, number, sentNs, captureNs, topic, data, (flags & RETAIN) != 0);
+        return message;
     }
 
     private static long spanNs(Reader in) {

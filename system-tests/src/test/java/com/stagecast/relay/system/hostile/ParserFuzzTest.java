@@ -16,6 +16,12 @@ import com.stagecast.relay.edge.sdp.SdpException;
 import com.stagecast.relay.protocol.door.Locate;
 import com.stagecast.relay.protocol.door.RelayUrl;
 import com.stagecast.relay.protocol.listen.FramePacker;
+import com.stagecast.relay.protocol.message.ItemSection;
+import com.stagecast.relay.protocol.message.Manifest;
+import com.stagecast.relay.protocol.message.MessageSender;
+import com.stagecast.relay.protocol.message.RoomItem;
+import com.stagecast.relay.protocol.message.RoomMessage;
+import com.stagecast.relay.protocol.message.RoomValue;
 import com.stagecast.relay.protocol.time.PeerClock;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.FrameBuffer;
@@ -148,6 +154,23 @@ class ParserFuzzTest {
             }
         }
         assertThat(taken).isPositive();
+    }
+
+    /** A node passes on what it has read, so that must be fit to write. */
+    @Test
+    void itemsOfARoom() {
+        MessageSender sender = new MessageSender(5, 6, "ann");
+        Writer items = new Writer();
+        new Manifest(sender, 7, 8, 8, List.of(3L, 4L), 5, 1 << 20).write(items, 0);
+        new RoomMessage(sender, 8, -9000, -11_000, "t", new byte[4], true).write(items, 0);
+        RoomValue.ofListeners(300).write(items, 0);
+
+        fuzz(ItemSection.write(new Writer(), 0, items).toBytes(), MalformedException.class, bytes -> {
+            List<RoomItem> read = new ArrayList<>();
+            ItemSection.read(new Reader(bytes), 0, read);
+            read.forEach(
+                    item -> assertThat(item.write(new Writer(), 0).length()).isLessThanOrEqualTo(RoomItem.MAX_BYTES));
+        });
     }
 
     @Test

@@ -2,7 +2,7 @@ package com.stagecast.relay.system.listen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.stagecast.relay.control.ops.RoomInfo;import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.drill.rig.Scale;
 import com.stagecast.relay.drill.rig.Servers;
 import com.stagecast.relay.drill.rig.sim.SimNode;
