@@ -88,6 +88,40 @@ class FencedMessagesTest implements ListenerEvents {
     }
 
     @Test
+    void norDoesABrokerThatIsCutOffWithTheHolderAndTheReader() {
+        start(RoomInfo.Handoff.BARRIER);
+        keepSending();
+        stage.world.runFor(SECOND);
+        stage.isolate("cell-1", "broker-a1", "ann", READER);
+
+        stage.grant("bob");
+        long answeredNs = stage.world.nowNs();
+        stage.world.runFor(3 * SECOND);
+
+        assertThat(read).isNotEmpty();
+        assertThat(lastReadNs).isLessThan(answeredNs);
+    }
+
+    @Test
+    void aMessageDoesNotOvertakeTheRemovalOfItsReader() {
+        start(RoomInfo.Handoff.BARRIER).hush("ann");
+        stage.listen("stays", "cell-1", this);
+        stage.world.runFor(SECOND);
+        stage.harm((from, to, bytes) ->
+                from.startsWith("cell-1") && to.startsWith("cell-1-voice") && bytes > 60 && bytes < LONG_BYTES
+                        ? Stage.Harm.LOST
+                        : 0);
+
+        stage.cluster.ok(new Write.RemoveParticipant(Stage.ROOM, READER));
+        stage.cluster.ok(new Write.SendMessage(Stage.ROOM, "secret", new byte[LONG_BYTES]));
+        stage.world.runFor(300 * MS);
+        stage.harm(Stage.Harm.NONE);
+        stage.world.runFor(2 * SECOND);
+
+        assertThat(read).as("of the two listeners together").containsExactly(" 1");
+    }
+
+    @Test
     void inAFastRoomTheSuccessorsFirstFrameFencesThem() {
         start(RoomInfo.Handoff.FAST);
         sendAndLose();

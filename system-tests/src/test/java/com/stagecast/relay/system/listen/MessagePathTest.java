@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.wire.Lane;
 import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -232,7 +233,7 @@ class MessagePathTest {
         List<Phone> crowd = start(1, 2, 12).seat(24, 20);
         Phone slow = crowd.getFirst();
         double[] share = {0.5};
-        SharedLinkTest.shareLink(show, List.of(slow), share, 200);
+        SharedLinkTest.shareLink(show, new ArrayList<>(List.of(slow)), share, 200);
         show.run(8000);
         slow.startCounting();
         show.run(8000);
