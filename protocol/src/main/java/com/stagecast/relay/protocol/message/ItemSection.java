@@ -16,6 +16,9 @@ public final class ItemSection {
     /** More is on its way, so the manifests may name messages that are not lost. */
     public static final int MORE = 2;
 
+    /** The server is busy, or leaves out some of this listener's audio. No server is to be asked for messages meanwhile. */
+    public static final int NO_REPAIRS = 4;
+
     public static final int MOST_HEAD_BYTES = 4;
 
     /** A compact body with no frames, which there never is. */

@@ -88,6 +88,7 @@ final class Inbox {
         }
         List<RoomItem> items = new ArrayList<>();
         int flags = ItemSection.read(body, stampNs, items);
+        from.refusesRepairs = (flags & ItemSection.NO_REPAIRS) != 0;
         for (RoomItem item : items) {
             if (item instanceof RoomMessage message) {
                 SenderInbox inbox = inboxOf(message.sender());
@@ -204,7 +205,7 @@ final class Inbox {
 
     /** A server that is busy, or thins this link's audio, needs all for the audio. So does a link whose answers are slow. */
     private static boolean isInTrouble(Gate gate, @Nullable Line server, long nowNs) {
-        return gate.isJammed() || gate.jam.ration.waitNs(nowNs) > 0 || (server != null && server.heard.isBusy(nowNs));
+        return gate.isJammed() || gate.jam.ration.waitNs(nowNs) > 0 || (server != null && server.refusesRepairs);
     }
 
     private long ask(List<Wanted> lacking, Gate gate, Lines lines) {

@@ -43,6 +43,9 @@ final class Line implements Failover.Standby {
     final PeerClock clock = new PeerClock();
     final Reception heard = new Reception();
 
+    /** Whether its last items said that it repairs no messages for now. */
+    boolean refusesRepairs;
+
     private final Env env;
     private final Jam jam;
     private final Backoff backoff;

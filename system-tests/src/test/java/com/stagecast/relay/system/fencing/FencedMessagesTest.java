@@ -5,6 +5,7 @@ import static com.stagecast.relay.protocol.wire.Timing.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.protocol.message.MessageSender;
 import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.speak.OutgoingMessage;

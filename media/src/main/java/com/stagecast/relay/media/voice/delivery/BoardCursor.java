@@ -2,6 +2,7 @@ package com.stagecast.relay.media.voice.delivery;
 
 import com.stagecast.relay.media.message.MessageBoard;
 import com.stagecast.relay.protocol.message.Interests;
+import com.stagecast.relay.protocol.message.ItemSection;
 import com.stagecast.relay.protocol.message.Manifest;
 import com.stagecast.relay.protocol.message.RoomItem;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -41,7 +42,7 @@ final class BoardCursor {
      * @param hasRoom false while audio is left out. The wave is then only told, once a second, what it misses
      */
     @Nullable
-    Parcel due(MessageBoard board, long waveStartedNs, boolean hasRoom, long nowNs) {
+    Parcel due(MessageBoard board, long waveStartedNs, boolean hasRoom, boolean isBusy, long nowNs) {
         if (board.edition() == 0) {
             return null;
         }
@@ -74,7 +75,7 @@ final class BoardCursor {
         for (long place = next; hasRoom && place < board.end(); place++) {
             items.add(board.at(place));
         }
-        return items.isEmpty() ? null : new Parcel(items, 0);
+        return items.isEmpty() ? null : new Parcel(items, hasRoom && !isBusy ? 0 : ItemSection.NO_REPAIRS);
     }
 
     void onSent(Parcel parcel) {

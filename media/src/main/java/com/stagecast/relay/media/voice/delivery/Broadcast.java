@@ -183,8 +183,9 @@ public final class Broadcast implements DatagramWave.Author {
         Thinning thinning =
                 wave.thinning != null && wave.thinning.leavesOutAny() && pace.mayThin() ? wave.thinning : null;
         BoardCursor cursor = wave.cursor;
-        Parcel parcel =
-                cursor == null ? null : cursor.due(board, wave.startedNs, thinning == null && !pace.sheds(), nowNs);
+        Parcel parcel = cursor == null
+                ? null
+                : cursor.due(board, wave.startedNs, thinning == null && !pace.sheds(), pace.isBusy(), nowNs);
         long next;
         if (thinning != null) {
             next = sendThinned(wave, thinning, from, to, promiseNs, parcel, nowNs);

@@ -172,10 +172,11 @@ final class LinkBudget {
         }
     }
 
-    /** Messages are repaired out of the first half of what may be owed, and not on a link that is slow or filling. */
+    /** Messages are repaired out of the first half of what may be owed, and not while the link has a queue or loses frames to thinning. */
     boolean hasRoomForMessages(long nowNs) {
         owe(0, nowNs);
-        return owed < terms().mostOwed / 2f && !isFilling(nowNs) && thinning() == null;
+        Thinning thinning = thinning();
+        return owed < terms().mostOwed / 2f && !link.showsQueue() && (thinning == null || !thinning.leavesOutAny());
     }
 
     /** It has been sent messages out of turn, as long as so many frames. */

@@ -71,8 +71,10 @@ final class Playback extends Recipient {
     /** Sends a newcomer the retained messages. A server with no time to spare sends one datagram, and is asked for the rest later. */
     void greet() {
         if (interests != Interests.NONE) {
-            int most = server.pace().isBusy() ? 1 : GREETING_DATAGRAMS;
-            broadcast().sendItems(this, broadcast().board().greeting(interests), ItemSection.GREETING, most);
+            boolean isBusy = server.pace().isBusy();
+            int flags = ItemSection.GREETING | (isBusy ? ItemSection.NO_REPAIRS : 0);
+            broadcast()
+                    .sendItems(this, broadcast().board().greeting(interests), flags, isBusy ? 1 : GREETING_DATAGRAMS);
         }
     }
 
