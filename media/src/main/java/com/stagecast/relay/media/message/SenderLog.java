@@ -149,8 +149,9 @@ public final class SenderLog {
         vouch(manifest.floorGrant(), manifest.vouchedUntilNs(), itsLeewayNs);
     }
 
-    /** For a broker, where manifests start: it needs none, and the sender is still there. */
+    /** For a broker, where manifests start: it needs none, the sender is still there, and what is missing may yet come. */
     public void asOrigin(long nowNs) {
+        toldFirst = settled + 1;
         hasManifest = true;
         heardNs = nowNs;
     }

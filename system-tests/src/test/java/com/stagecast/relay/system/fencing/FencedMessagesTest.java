@@ -39,6 +39,19 @@ class FencedMessagesTest implements ListenerEvents {
         assertThat(read).containsExactly("ann 1");
     }
 
+    @Test
+    void aSpeakersFirstMessageThatIsOvertakenReachesAReaderWhoHasOnlyJustJoined() {
+        start(RoomInfo.Handoff.BARRIER);
+        stage.harm((from, _, bytes) -> from.equals("ann") && bytes > LONG_BYTES ? 300 * MS : 0);
+
+        send(OutgoingMessage.of("caption", new byte[LONG_BYTES]));
+        stage.world.runFor(30 * MS);
+        send(OutgoingMessage.of("caption", new byte[8]));
+        stage.world.runFor(SECOND);
+
+        assertThat(read).containsExactly("ann 1", "ann 2");
+    }
+
     /** The reader gets none of the successor's frames, so only the manifest's age can fence the message. */
     @Test
     void itIsNotRepairedAfterTheHandOff() {

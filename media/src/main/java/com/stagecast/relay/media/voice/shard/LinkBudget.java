@@ -32,6 +32,9 @@ final class LinkBudget {
     /** Frames. A radio's repairs seldom come to more at once. */
     private static final int A_FEW = 8;
 
+    /** What is owed for messages is forgiven this many times more slowly, which leaves them a kilobyte a second. */
+    private static final int MESSAGES_ONE_IN = 5;
+
     /** What an app reports whose round trip is slow, although it has measured no queue. That may be on the way up alone. */
     private static final int JAMMED_MS = 330;
 
@@ -43,6 +46,7 @@ final class LinkBudget {
     private final byte phase;
     private boolean isSeated;
     private float owed;
+    private float owedForMessages; // apart, so that it never gets the audio thinned
     private long settledNs;
     private long answeredNs;
     private byte covered; // the frames of each cycle that it is sent because it has asked for cover
@@ -172,16 +176,19 @@ final class LinkBudget {
         }
     }
 
-    /** Messages are repaired out of the first half of what may be owed, and not while the link has a queue or loses frames to thinning. */
+    /** Messages are repaired out of what the audio's repairs leave, and not while the link has a queue or loses frames to thinning. */
     boolean hasRoomForMessages(long nowNs) {
         owe(0, nowNs);
         Thinning thinning = thinning();
-        return owed < terms().mostOwed / 2f && !link.showsQueue() && (thinning == null || !thinning.leavesOutAny());
+        return owed + owedForMessages < terms().mostOwed
+                && !link.showsQueue()
+                && (thinning == null || !thinning.leavesOutAny());
     }
 
     /** It has been sent messages out of turn, as long as so many frames. */
     void onMessagesSent(int frames, long nowNs) {
-        owe((frames + 1) * price(), nowNs);
+        owe(0, nowNs);
+        owedForMessages += (float) ((frames + 1) * price());
     }
 
     /** From now on it is, or is not, sent cover that it has asked for. */
@@ -248,6 +255,7 @@ final class LinkBudget {
         float elapsedNs = (float) (nowNs - settledNs);
         float forCover = elapsedNs / Pace.USUAL_FRAME_NS * covered / Thinning.CYCLE * price();
         owed = Math.min(2 * terms().mostOwed, Math.max(0, owed + forCover - elapsedNs / terms().frameNs) + frames);
+        owedForMessages = Math.max(0, owedForMessages - elapsedNs / (MESSAGES_ONE_IN * Pace.USUAL_FRAME_NS));
         settledNs = nowNs;
     }
 
