@@ -103,6 +103,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A queue may drain by itself](decisions/a-queue-may-drain-by-itself.md)
 - [The last gaps on slow machines](decisions/the-last-gaps-on-slow-machines.md)
 - [A listener that is behind](decisions/a-listener-that-is-behind.md)
+- [What the paused broker hid: full hosts, the tunnel, and a rejoin on slow servers](decisions/what-the-paused-broker-hid.md)
 - [A new address, and a listener that wakes](decisions/a-new-address.md)
 - [A lost neighbour's burst](decisions/a-lost-neighbours-burst.md)
 - [Turning nine in ten away must cost almost nothing](decisions/a-flood-of-joins.md)

@@ -73,6 +73,6 @@ So each row holds for nearly everybody, and none for the last listener. In the f
 ## What stands in the way
 
 1. **Listeners' hosts with 3 to 4 cores stolen.** A final has no more cores for them. Its control hosts use a tenth of theirs, which would give about eight more hosts.
-2. **A paused broker** gave over half of the hosts a gap of 660 ms or more, for five seconds and in every cell. One cell's run showed nothing of it. It is not traced. With one lane left, the other's slow bridges or far route are the first suspects.
+2. **A paused broker** gave over half of the hosts a gap of 660 ms or more, for five seconds and in every cell. One cell's run showed nothing of it. It is not traced. With one lane left, the other's slow bridges or far route are the first suspects. [It was neither](../decisions/what-the-paused-broker-hid.md).
 3. **The worst listener's 99%** allows five missed frames to one who has just rejoined. A rejoin fills slow servers again, since weights are ignored in a rush.
 4. **The kernel's sending** is two thirds of a voice server, and these drills cannot use AF_XDP.

@@ -127,7 +127,7 @@ public final class AdmissionQueue {
             return 0;
         }
         turnedAway.increment();
-        retry.onAsked();
+        retry.onTurnedAway();
         return state().retryNs(turnedAway.value() * 79 % 128 / 128.0);
     }
 
@@ -153,6 +153,7 @@ public final class AdmissionQueue {
             Waiting<Place> kind = isDisplaced ? displaced : newcomers;
             Place place = new Place(from, join, env.nowNs());
             kind.add(place);
+            retry.onPlaced();
             serve();
             return () -> kind.onHeard(place);
         }
@@ -267,7 +268,7 @@ public final class AdmissionQueue {
         boolean rests = isFlooded() && handOverNs > LONGEST_WAIT_NS && passage.get() == Passage.OPEN;
         QueueState state = state();
         for (int i = 0; i < lost.size(); i++) {
-            retry.onAsked();
+            retry.onTurnedAway();
             lost.get(i).join.turnAway(rests ? state.retryNs((double) i / lost.size()) : ELSEWHERE);
         }
     }
@@ -286,7 +287,6 @@ public final class AdmissionQueue {
                 Place next = (displaced.size() > 0 ? displaced : newcomers).next();
                 underWay.add(next);
                 startedInStep++;
-                retry.onAsked();
                 retry.onServed();
                 next.start();
             }

@@ -14,12 +14,17 @@ final class RetryDelay {
     private static final long RESPONSE_NS = 400 * Timing.MS;
 
     private double delayNs = AdmissionQueue.RETRY_NS;
-    private double asked;
+    private double turnedAway;
+    private double placed;
     private double served;
     private long steppedNs;
 
-    void onAsked() {
-        asked++;
+    void onTurnedAway() {
+        turnedAway++;
+    }
+
+    void onPlaced() {
+        placed++;
     }
 
     void onServed() {
@@ -29,12 +34,15 @@ final class RetryDelay {
     /** @param sentOn the share of newcomers that the doors let through */
     void step(double sentOn, long nowNs) {
         double elapsed = Math.min(1, (double) (nowNs - steppedNs) / RESPONSE_NS);
+        // A queue that only drains shows no crowd outside, and one that only fills has had none to serve.
+        double asked = turnedAway + Math.min(placed, served);
         double share = Math.min(1, (served + 1) / (asked / sentOn + 1));
         delayNs = Math.clamp(
                 delayNs * Math.exp((WANTED_SHARE - share) * elapsed),
                 (double) AdmissionQueue.RETRY_NS,
                 (double) Route.LONGEST_WAIT_MS * Timing.MS);
-        asked *= Math.exp(-elapsed);
+        turnedAway *= Math.exp(-elapsed);
+        placed *= Math.exp(-elapsed);
         served *= Math.exp(-elapsed);
         steppedNs = nowNs;
     }

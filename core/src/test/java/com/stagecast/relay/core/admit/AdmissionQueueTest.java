@@ -99,6 +99,17 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void aLongQueueThatOnlyDrainsDoesNotLengthenTheRest() {
+        for (int n = 0; n < 5 * PER_SECOND / 2; n++) {
+            new Visitor(host(n + 1), false);
+        }
+        for (int step = 0; step < 25; step++) {
+            world.runFor(100 * MS);
+            assertThat(queue.state().retryNs()).isEqualTo(AdmissionQueue.RETRY_NS);
+        }
+    }
+
+    @Test
     void whoeverWaitsInVainASecondTimeIsRefusedAndNotOnlySentOn() {
         passage = Passage.SHUT;
         List<Visitor> refused = new ArrayList<>();

@@ -159,9 +159,10 @@ public final class Peers {
         overworked = isOverworked;
     }
 
-    /** Takes how late this server has been over the last minute. */
-    public void setLateness(long ns) {
+    /** Takes how late this server has been over the last minute, and just now. */
+    public void setLateness(long ns, long recentNs) {
         latenessNs = ns;
+        weight.setRecentDelay(recentNs);
     }
 
     /** The servers that can take a listener: by a join, or else by a ticket. */
@@ -440,7 +441,7 @@ public final class Peers {
      */
     private int offer(int free) {
         int most = Math.min(free - queue.waiting(), Math.max(JOINS_A_SECOND, seats / 4));
-        return free <= 0 ? 0 : Math.max(1, (int) (most * queue.room()));
+        return free <= 0 ? 0 : Math.max(1, (int) (most * queue.room() * weight.inRush()));
     }
 
     /** The doors are told at once, or they would go on sending a rush here. */

@@ -23,7 +23,7 @@ public final class Placement {
 
     static final Placement NONE = new Placement(List.of());
 
-    /** Once joins wait this long, a slow server is offered like any other. */
+    /** Once joins wait this long, a server that has been slow is offered like any other. One that still is asks for fewer. */
     private static final long RUSH_WAIT_NS = 200 * Timing.MS;
 
     private static final long INDEX_MASK = 0xffff;

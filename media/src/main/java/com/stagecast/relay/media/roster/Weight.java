@@ -28,16 +28,30 @@ final class Weight {
     private double share = 1;
     private double deserved = 1;
     private boolean isBearable = true;
+    private boolean keepsUp = true;
     private long updatedNs;
 
     int percent() {
         return (int) (FULL * share);
     }
 
-    /** Whether so many listeners are too many to keep. Moving one has a cost, so a server keeps twice what it would be given. */
+    /**
+     * Whether so many listeners are too many to keep. Moving one has a cost, so a server keeps twice what it would be given, and all that
+     * it now plays to in time. Emptying it further would only fill the servers that may turn slow next.
+     */
     boolean isExceededBy(int listeners, double usual) {
         double kept = 2 * Math.max(share, deserved);
-        return !isBearable && kept < 1 && listeners > kept * usual;
+        return !isBearable && !keepsUp && kept < 1 && listeners > kept * usual;
+    }
+
+    /** The share of its seats to offer, since doors ignore weights in a rush. One that has been slow takes its part while it keeps up. */
+    double inRush() {
+        return keepsUp ? 1 : share;
+    }
+
+    /** Takes this server's longest delay of the last moments. */
+    void setRecentDelay(long ns) {
+        keepsUp = ns <= BEARABLE_NS;
     }
 
     /** Takes the lateness of this server and of the others. It sorts the array. */

@@ -237,7 +237,7 @@ public final class VoiceServer implements Machine {
         grayness.step(strain, standbysHaveTime && !isQueueShared, nowNs);
         absences.setGray(grayness.isGray());
         lateness.add(delayNs(strain), nowNs);
-        roster.peers().setLateness(lateness.ns());
+        roster.peers().setLateness(lateness.ns(), lateness.recentNs());
         boolean hasListeners = seated + seats.table.count(Seat.State.STANDING_BY) > 0;
         long silentNs = strain.cycle() * Pace.USUAL_FRAME_NS + shardsBehindNs();
         long holdNs =

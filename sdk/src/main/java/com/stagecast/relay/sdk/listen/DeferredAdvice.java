@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The standby and the spare that were named to a listener whose join had to wait. Others are waiting behind it, and a standby's
- * handshake would take their time. So it is dialled after the rush, or as soon as the server falls silent or its audio is half way to being too old.
+ * handshake would take their time. So it is dialled after the rush, or as soon as the server falls silent or says that it is busy,
+ * or its audio is half way to being too old.
  */
 final class DeferredAdvice {
     /** And up to half as long again, so that every listener has its standby within 2 s of its seat. */
@@ -36,7 +37,7 @@ final class DeferredAdvice {
         if (untilNs == NEVER) {
             return NEVER;
         }
-        return server == null || server.heard.ageNs() > Timing.MAX_AGE_NS / 2 + server.rttNs()
+        return server == null || server.heard.wasBusy() || server.heard.ageNs() > Timing.MAX_AGE_NS / 2 + server.rttNs()
                 ? 0
                 : Math.min(untilNs, Backups.silentAtNs(server));
     }

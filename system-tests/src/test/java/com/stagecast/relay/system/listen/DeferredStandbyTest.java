@@ -41,6 +41,20 @@ class DeferredStandbyTest {
         assertThat(show.worstGapMs()).isLessThan(500);
     }
 
+    @Test
+    void thoseWhoseServerTurnsLateHaveTheirStandbysAtOnce() {
+        List<Phone> last = lastOfARush(20);
+        SimNode server = show.serverOf(last.getFirst());
+        List<Phone> its = last.stream()
+                .filter(phone -> show.serverOf(phone).equals(server))
+                .toList();
+
+        show.delayNs = (_, to) -> to.equals(server.process().address()) ? 80 * Timing.MS : Timing.MS / 10;
+        show.run(500);
+
+        assertThat(its).allMatch(phone -> phone.machine.standby() != null);
+    }
+
     /** The servers are busy enough to bundle six frames for it. */
     private List<Phone> lastOfARush(int rttMs) {
         for (SimNode server : show.nodes(Role.VOICE, 0)) {

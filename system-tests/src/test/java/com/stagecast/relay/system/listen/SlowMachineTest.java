@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Offers, standbys and seats follow each voice server's lateness over the last minute, against its cell's. */
@@ -202,8 +203,32 @@ class SlowMachineTest {
 
     @Test
     void aServerThatWasSlowTakesItsShareOfARush() {
+        assertThat(joinsOfARush(12)).isGreaterThan(80);
+    }
+
+    @Test
+    void oneThatIsStillSlowTakesNextToNone() {
+        assertThat(joinsOfARush(30)).isLessThan(15);
+    }
+
+    @Test
+    void aServerThatKeepsUpAgainSendsNobodyMoreAway() {
+        seat(48);
+        stall(slow, 30);
+        show.world.runUntil(() -> slow.counter("sent_away_total") > 0, 20 * SECOND);
+        slow.process().setStalls(Stream.empty());
+        show.run(3000);
+        long kept = seatedOn(slow);
+        show.run(10_000);
+
+        assertThat(slow.counter("weight_percent")).isZero();
+        assertThat(seatedOn(slow)).isPositive().isEqualTo(kept);
+    }
+
+    /** At a server that turned slow 20 s before 500 came. */
+    private long joinsOfARush(int slowSeconds) {
         seat(500);
-        stall(slow, 12);
+        stall(slow, slowSeconds);
         show.run(20_000);
         assertThat(slow.counter("weight_percent")).isZero();
         servers.forEach(server -> server.process().setWorkNs(6 * MS));
@@ -214,8 +239,8 @@ class SlowMachineTest {
             show.run(3);
         }
         show.run(3000);
-
-        assertThat(slow.counter("joins_total") - before).isGreaterThan(80);
+        assertThat(show.phones).allMatch(phone -> phone.played > 0);
+        return slow.counter("joins_total") - before;
     }
 
     private void seat(int seatsPerServer) {

@@ -32,6 +32,15 @@ public final class Lateness {
         return sorted[SLOTS - 1 - SLOTS_OF_A_PAUSE];
     }
 
+    /** The longest delay of the last two seconds. */
+    public long recentNs() {
+        long longestNs = 0;
+        for (int back = 0; back <= BAD_SLOTS; back++) {
+            longestNs = Math.max(longestNs, slotsNs[Math.floorMod(slot - back, SLOTS)]);
+        }
+        return longestNs;
+    }
+
     /** Takes by how much audio would be held up just now. */
     public void add(long delayNs, long nowNs) {
         slotsNs[slot] = Math.max(slotsNs[slot], delayNs);
