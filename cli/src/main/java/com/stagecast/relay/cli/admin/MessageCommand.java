@@ -2,6 +2,7 @@ package com.stagecast.relay.cli.admin;
 
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.protocol.message.RoomMessage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -14,9 +15,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "message", description = "Send messages to a room's listeners, as its backend.")
 public final class MessageCommand {
-    /** More than any message, so that the API's own limit speaks, and a wrong file is not read whole. */
-    private static final int MOST_READ = 2048;
-
     @Command(description = "Send a text, or a file of up to 1 KiB.")
     void send(
             @Mixin Api api,
@@ -40,7 +38,11 @@ public final class MessageCommand {
             api.run(new Write.SendMessage(room, topic, text, new byte[0], captureAtMs, retain));
         } else if (text == null && file != null) {
             try (InputStream in = Files.newInputStream(file)) {
-                api.run(new Write.SendMessage(room, topic, "", in.readNBytes(MOST_READ), captureAtMs, retain));
+                byte[] data = in.readNBytes(RoomMessage.MAX_DATA_BYTES);
+                if (in.read() >= 0) {
+                    throw new IllegalArgumentException(file + " has more than a message's " + data.length + " bytes");
+                }
+                api.run(new Write.SendMessage(room, topic, "", data, captureAtMs, retain));
             }
         } else {
             throw new IllegalArgumentException("give either a TEXT or a --file");

@@ -9,6 +9,7 @@ import com.stagecast.relay.control.ops.RequestChecks;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.recording.RecordingFile;
 import com.stagecast.relay.recorder.store.Store;
+import com.stagecast.relay.server.config.StoreSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,7 @@ public final class RecordingCommand {
         Store store = api.dir()
                 .read()
                 .recordings()
-                .orElseThrow(() -> new Failure("cluster.toml names no store. The file is " + file.messages()))
+                .orElse(StoreSettings.LOCAL)
                 .open(api.dir().path());
         byte[] lines = store.get(file.messages().replaceFirst("^.*/([^/]+/[^/]+)$", "$1"));
         if (lines == null) {

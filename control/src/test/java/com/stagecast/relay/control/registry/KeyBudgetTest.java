@@ -97,6 +97,30 @@ class KeyBudgetTest {
         assertThat(overloaded).isPositive();
     }
 
+    @Test
+    void messagesGetOnlyTheKeysThatOtherWritesLeave() {
+        start(420L << 20);
+        long[] refused = {0};
+
+        for (int second = 0; second < 320; second++) {
+            member.post(() -> {
+                for (int n = 0; n < 950; n++) {
+                    registry.call(
+                            "",
+                            new Write.SendMessage("room-" + n, "t", ""),
+                            answer -> refused[0] += answer instanceof Answer.Failed<?> failed
+                                            && failed.problem() == Problem.RATE_LIMITED
+                                    ? 1
+                                    : 0);
+                }
+            });
+            write(1400, 1);
+        }
+
+        assertThat(taken).isEqualTo(sent);
+        assertThat(refused[0]).isPositive();
+    }
+
     private void start(long heapBytes) {
         NodeContext context = context(NODES.getFirst(), heapBytes);
         member = (SimProcess) context.env();

@@ -33,6 +33,7 @@ import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sim.SimProcess;
 import com.stagecast.relay.system.Backups;
+import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A backend's messages, from its call to the listeners. */
+@Slow
 class BackendMessagesTest {
     private static final String ROOM = "final";
     private static final Scale SCALE = Scale.of(2, 2, 100);
@@ -301,6 +303,28 @@ class BackendMessagesTest {
     }
 
     @Test
+    void aFarMemberNeverSaysThatNothingWasSentOfOneThatArrives() {
+        cluster.ok(new Write.CreateRoom(ROOM));
+        Fan fan = new Fan(ROOM);
+        SimNode far = follower();
+        cluster.fleet().impose(far.node(), new Conditions(0, 0, 250 * MS, false, false, false, Set.of(), 0, 0));
+        List<String> unsent = new ArrayList<>();
+
+        for (int i = 0; i < 200; i++) {
+            String text = "%0500d".formatted(i);
+            call(i % 3 == 0 ? leader() : far, "", new SendMessage(ROOM, "t", text), answer -> {
+                if (answer instanceof Answer.Failed<Sent> failed && failed.problem() == Problem.RATE_LIMITED) {
+                    unsent.add(text);
+                }
+            });
+            run(70 * MS);
+        }
+        run(2 * SECOND);
+
+        assertThat(fan.texts()).isNotEmpty().doesNotContainAnyElementsOf(unsent);
+    }
+
+    @Test
     void aFloodFromManyRoomsIsRefusedAndSlowsNoHandOffAndNoMainRoom() {
         cluster.ok(new Write.CreateRoom(ROOM, Tier.MAIN));
         for (int i = 0; i < 500; i++) {
@@ -367,12 +391,7 @@ class BackendMessagesTest {
                 cluster.fleet().pause(leader);
                 cluster.world().after(3 * SECOND, () -> cluster.fleet().resume(leader));
             }
-            case FOLLOWER_DIES ->
-                cluster.fleet()
-                        .kill(members()
-                                .get((members().indexOf(leader()) + 1)
-                                        % members().size())
-                                .node());
+            case FOLLOWER_DIES -> cluster.fleet().kill(follower().node());
             case BROKER_DIES -> cluster.fleet().kill(brokerOf(Lane.A));
             case LEADER_LOSES_THE_BROKERS -> cut(List.of(leader()), cluster.nodes(Role.BROKER));
             case MEMBERS_AND_BROKERS_LOSE_DATAGRAMS ->
@@ -437,6 +456,10 @@ class BackendMessagesTest {
                 .filter(member -> member.isRunning() && member.log().isLeader())
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private SimNode follower() {
+        return members().get((members().indexOf(leader()) + 1) % members().size());
     }
 
     private Room room() {

@@ -27,6 +27,7 @@ final class LiveMessages {
 
     /** False for one whose life is over, as when the log is replayed. */
     boolean add(long room, BackendMessage message) {
+        expire();
         long ageNs = Math.max(0, clock.checkedWallMs() - message.sentAtMs()) * Timing.MS;
         if (ageNs >= RoomMessage.LIFE_NS) {
             return false;
@@ -34,6 +35,10 @@ final class LiveMessages {
         byRoom.computeIfAbsent(room, _ -> new ArrayDeque<>(2)).add(message);
         expiries.add(new Expiry(room, env.nowNs() + RoomMessage.LIFE_NS - ageNs));
         return true;
+    }
+
+    int size() {
+        return expiries.size();
     }
 
     /** In the order of their numbers. */

@@ -19,11 +19,12 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Timing;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.stream.Stream;
 
 /**
@@ -44,8 +45,11 @@ public final class MessageFeed {
     private final BackendMessages messages;
     private final LiveMessages live;
     private final Batches batches = new Batches(Topic.MESSAGES);
+
+    /** One that is not here has all rooms checked. */
     private final Map<String, Broker> brokers = new LinkedHashMap<>();
-    private final List<Applied> applied = new ArrayList<>();
+
+    private final Queue<Applied> applied = new ArrayDeque<>();
     private long turnAtNs;
 
     private record Applied(long room, BackendMessage message) {}
@@ -70,7 +74,10 @@ public final class MessageFeed {
             if (live.add(room, message)) {
                 applied.add(new Applied(room, message));
             } else {
-                brokers.values().forEach(broker -> broker.unvisited.add(room.longValue()));
+                brokers.clear();
+            }
+            while (applied.size() > live.size()) { // a member that is in doubt applies the log, and has no ticks
+                applied.remove();
             }
         });
         mesh.feed().watch(this::onChange);
