@@ -40,7 +40,9 @@ Measured in the simulation, as the caption's time less that of its beep, in step
 | Their mix, one voice at a time | 0 ms |
 | Their mix, both at once | 0 ms for the far voice, **80 ms** for the near one |
 
-A mix is dated by its oldest voice, so the last is a known issue. The cure is for the mixer to state each voice's lead beside the talkers' names, which changes what released apps are sent.
+On real processes, a Java microphone sent 60 captions with 60 beeps to two Java players, one of them 5 s behind, while their voice server and then a broker were killed. Both got all 60, from 0 to 18 ms after the beep (one run, six nodes and the clients on four cores).
+
+A mix is dated by its oldest voice, so the last row is a known issue. The cure is for the mixer to state each voice's lead beside the talkers' names, which changes what released apps are sent.
 
 ## The fence in a player
 

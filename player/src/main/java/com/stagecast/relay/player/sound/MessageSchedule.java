@@ -6,7 +6,9 @@ import com.stagecast.relay.protocol.wire.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,9 @@ final class MessageSchedule {
     /** More than a room may be sent in the longest delay. Any further are missed. */
     static final int MOST_HELD = 8192;
 
+    /** More senders than a room has at once. */
+    private static final int MOST_REMEMBERED = 64;
+
     /** A message leaves this long before its sender's time is up, if its moment would be later: two blocks, and a change of threads. */
     private static final long LAST_CALL_NS = 30 * Timing.MS;
 
@@ -24,6 +29,10 @@ final class MessageSchedule {
     private static final long UNVOUCHED = Long.MIN_VALUE / 2;
 
     private final List<Sender> senders = new ArrayList<>();
+
+    /** A player goes on through a renewed token, but its new listener is sent the retained messages again. */
+    private final Map<MessageSender, Long> lastNumbers = new LinkedHashMap<>();
+
     private int held;
 
     interface Moments {
@@ -71,6 +80,14 @@ final class MessageSchedule {
     }
 
     void add(RoomMessage message, long nowNs) {
+        Long last = lastNumbers.remove(message.sender());
+        lastNumbers.put(message.sender(), last == null ? message.number() : Math.max(last, message.number()));
+        if (lastNumbers.size() > MOST_REMEMBERED) {
+            lastNumbers.remove(lastNumbers.keySet().iterator().next());
+        }
+        if (last != null && message.number() <= last) {
+            return;
+        }
         if (held >= MOST_HELD) {
             addMissed(message.sender(), 1, nowNs);
         } else {
@@ -158,6 +175,7 @@ final class MessageSchedule {
 
     void clear() {
         senders.clear();
+        lastNumbers.clear();
         held = 0;
     }
 

@@ -43,7 +43,7 @@ class RoomPlaybackTest {
         offer(ANA, captureOf(50), captureOf(50), show.nowNs + SECOND);
         show.play(4 * SECOND);
 
-        assertThat(show.handed).singleElement();
+        assertThat(show.handed).hasSize(1);
         assertThat(show.handed.get(0).atNs()).isCloseTo(firstSoundNs(), within(20 * MS));
     }
 
@@ -147,6 +147,23 @@ class RoomPlaybackTest {
         show.play(50 * MS);
 
         assertThat(story()).containsExactly("1 at 2050");
+    }
+
+    @Test
+    void whatANewListenerGetsAgainAfterARenewedTokenIsHandedOverOnlyOnce() {
+        offer(BACKEND, START_NS, NO_CAPTURE, NEVER);
+        show.play(10 * MS);
+
+        number = 0;
+        offer(BACKEND, START_NS, NO_CAPTURE, NEVER);
+        offer(BACKEND, START_NS, NO_CAPTURE, NEVER);
+        show.play(10 * MS);
+        playback.clear();
+        number = 1;
+        offer(BACKEND, START_NS, NO_CAPTURE, NEVER);
+        show.play(10 * MS);
+
+        assertThat(story()).containsExactly("1 at 0", "2 at 10", "2 at 20");
     }
 
     @Test

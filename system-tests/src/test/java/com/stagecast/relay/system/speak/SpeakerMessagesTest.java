@@ -141,7 +141,7 @@ class SpeakerMessagesTest {
         }
         show.run(500);
         for (int i = 0; i < 60; i++) {
-            show.cluster.world().after(i * 50 * MS, () -> ann.send(ann.nextCaption()));
+            show.cluster.world().after(50 * MS * i, () -> ann.send(ann.nextCaption()));
         }
         show.run(1000);
 
