@@ -278,7 +278,7 @@ final class Outbox {
         covers.clear();
         unlisted.stream().limit(OFFERED_AGAIN).forEach(seat -> changed.putIfAbsent(seat, true));
         env.counters().get("directory_available").set(isAvailable() ? 1 : 0);
-        env.counters().get("directory_backlog").set(changed.size() + unreported.size() + takeUps.size());
+        env.counters().get("directory_backlog").set(changed.size() + unreported.size() + takeUps.size() + hands.size());
         env.counters().get("directory_claims").set(claims.size());
     }
 
