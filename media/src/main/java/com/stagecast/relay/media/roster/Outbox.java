@@ -47,6 +47,8 @@ final class Outbox {
      */
     private static final int TAKE_UPS_WINDOW = 8;
 
+    /** The same for hands, of which a whole cell's may move at once. */
+    private static final int HANDS_WINDOW = 2;
     /** About one batch. */
     private static final int OFFERED_AGAIN = 25;
 
@@ -378,7 +380,9 @@ final class Outbox {
     private boolean maySend() {
         long answered = firstUnanswered() - 1;
         return lease != 0
-                && (hasNews() || (takeUps.size() + hands.size() > 0 && unanswered.size() < TAKE_UPS_WINDOW))
+                && (hasNews()
+                        || unanswered.size()
+                                < (takeUps.size() > 0 ? TAKE_UPS_WINDOW : hands.isEmpty() ? 0 : HANDS_WINDOW))
                 && lastNumber < Math.max(answered, received) + DirectoryMessage.WINDOW
                 && lastNumber < answered + DirectoryMessage.MOST_UNANSWERED;
     }

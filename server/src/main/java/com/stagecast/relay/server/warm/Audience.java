@@ -1,12 +1,15 @@
 package com.stagecast.relay.server.warm;
 
+import com.stagecast.relay.core.catalog.ReactionNames;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.host.MachineLoop;
 import com.stagecast.relay.host.Port;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Machine;
+import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
+import com.stagecast.relay.sdk.listen.ListenerEvents;
 import com.stagecast.relay.sdk.listen.ListenerMachine;
 import com.stagecast.relay.sdk.listen.ListenerOptions;
 import com.stagecast.relay.sdk.listen.ListenerState;
@@ -27,6 +30,16 @@ final class Audience implements Machine {
     private static final long FRAME_NS = 20 * Timing.MS;
     private static final int FRAME_BYTES = 80;
     private static final byte[] OPUS_OF_20_MS = {0x78};
+
+    private static final ListenerEvents REACTING = new ListenerEvents() {
+        @Override
+        public void onFrame(Frame frame) {}
+
+        @Override
+        public boolean wantsReactions() {
+            return true;
+        }
+    };
 
     private final MachineLoop loop;
     private final PrivateCluster cluster;
@@ -86,7 +99,13 @@ final class Audience implements Machine {
     private void join(String token, ListenerOptions options) {
         try {
             Port port = loop.open(PrivateCluster.ANY_PORT);
-            ListenerMachine listener = new ListenerMachine(port, cluster.relay(), token, options, _ -> {});
+            boolean signals = fans.size() % 4 == 0; // A crowd's first goal must not meet cold code either.
+            ListenerMachine listener =
+                    new ListenerMachine(port, cluster.relay(), token, options, signals ? REACTING : _ -> {});
+            if (signals) {
+                listener.react(ReactionNames.DEFAULT.getFirst(), 1);
+                listener.raiseHand();
+            }
             fans.add(new Fan(token, port, listener));
             port.start(listener);
         } catch (IOException e) {
