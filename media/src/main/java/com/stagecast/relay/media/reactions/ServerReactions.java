@@ -30,15 +30,17 @@ public final class ServerReactions {
     private final Mesh mesh;
     private final Long2ObjectMap<Counts> byRoom = new Long2ObjectLinkedOpenHashMap<>();
     private final Batches batches = new Batches(Topic.REACTIONS);
-    private long source; // 0 until the first reaction
+
     private long sendAtNs;
 
     private static final class Counts {
+        final long source;
         final long[] byPlace;
         long changedNs;
         long dueNs;
 
-        Counts(int names) {
+        Counts(long source, int names) {
+            this.source = source;
             byPlace = new long[names];
         }
     }
@@ -72,7 +74,8 @@ public final class ServerReactions {
             env.counters().dropped("unknown_reaction").add(reaction.count());
             return;
         }
-        Counts counts = byRoom.computeIfAbsent(room, _ -> new Counts(names.size()));
+        Counts counts =
+                byRoom.computeIfAbsent(room, _ -> new Counts(env.random().nextLong(), names.size()));
         counts.byPlace[place] += reaction.count();
         counts.changedNs = env.nowNs();
         counts.dueNs = 0;
@@ -86,7 +89,7 @@ public final class ServerReactions {
         }
         if (nowNs >= sendAtNs) {
             sendAtNs = nowNs + SEND_EVERY_NS;
-            source = source == 0 ? env.random().nextLong() : source;
+
             byRoom.long2ObjectEntrySet().removeIf(each -> !sendIfDue(each.getLongKey(), each.getValue(), nowNs));
             batches.flush();
         }
@@ -99,7 +102,8 @@ public final class ServerReactions {
             return true;
         }
         counts.dueNs = nowNs + Math.min(nowNs - counts.changedNs, LONGEST_REPEAT_NS);
-        Row row = new Row(room, source, Arrays.stream(counts.byPlace).boxed().toList());
+        Row row = new Row(
+                room, counts.source, Arrays.stream(counts.byPlace).boxed().toList());
         mesh.links(Role.BRIDGE).forEach(bridge -> batches.add(bridge, row::write));
         return !mesh.catalog().hasEnded(room);
     }

@@ -73,6 +73,19 @@ class HandsTest {
     }
 
     @Test
+    void aLoweredHandIsOffTheListBeforeItsServerKnows() {
+        stadium.fill(1);
+        events();
+        raise(0);
+        fan(0).phone.pause();
+        stadium.cluster.fleet().pause(fan(0).server());
+        stadium.cluster.ok(new Write.LowerHands(ROOM, "fan-0"));
+
+        assertThat(stadium.raised()).isEmpty();
+        assertThat(events()).isEmpty();
+    }
+
+    @Test
     void aRetryOfALoweringSparesTheHandsThatWentUpSince() {
         stadium.fill(1);
         stadium.cluster.call("key", new Write.LowerHands(ROOM), _ -> {});
@@ -114,6 +127,15 @@ class HandsTest {
             stadium.runFor(0.2);
         }
         assertThat(stadium.hands().get(1)).isEqualTo(new Read.Hand("fan-0", raisedAtMs, "cell-2"));
+    }
+
+    @Test
+    void aParticipantWithAHandInTwoCellsIsListedOnceByTheLater() {
+        stadium.fill(2);
+        stadium.join("fan-0", "cell-2");
+        raise(0, 1, 2);
+
+        assertThat(stadium.raised()).containsExactly("fan-1", "fan-0");
     }
 
     @Test

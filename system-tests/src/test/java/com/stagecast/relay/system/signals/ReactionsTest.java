@@ -187,6 +187,29 @@ class ReactionsTest {
     }
 
     @Test
+    void aListenersTotalsDoNotFallWhereTheBrokersHaveForgotten() {
+        stadium.fill(1);
+        Fan fan = stadium.fans.getFirst();
+        clapFor(2);
+        stadium.runFor(2);
+        stadium.cluster
+                .nodes(Role.REGISTRY)
+                .forEach(member -> stadium.cluster.fleet().kill(member.node()));
+        stadium.cluster.fleet().kill(fan.server());
+        for (SimNode broker : stadium.cluster.nodes(Role.BROKER)) {
+            stadium.cluster.fleet().kill(broker.node());
+            stadium.cluster.fleet().start(broker.node());
+            stadium.runFor(2);
+        }
+        fan.act(machine -> machine.moveTo("cell-2"));
+        stadium.runFor(3);
+        fan.act(machine -> machine.react("wow", 1));
+        stadium.runFor(3);
+
+        assertThat(fan.totals).containsEntry("clap", 10L).containsEntry("wow", 1L);
+    }
+
+    @Test
     void aSeatAddsFiveASecondHoweverFastItTaps() {
         stadium.fill(1);
         long beganNs = stadium.world.nowNs();

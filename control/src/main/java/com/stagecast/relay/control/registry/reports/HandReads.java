@@ -15,6 +15,7 @@ import com.stagecast.relay.protocol.name.Names;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -55,15 +56,19 @@ final class HandReads {
                         replies -> done.accept(page(replies, limit))));
     }
 
-    /** A hand that is moving between cells is in both, and is shown once. */
+    /** A participant who is moving between cells has a seat in both, and the later hand is the true one. */
     private Read.HandPage page(Replies<List<RaisedHand>> replies, int limit) {
         SortedSet<Read.Hand> all = new TreeSet<>(IN_ORDER);
         replies.byCell()
                 .forEach((cell, hands) ->
                         hands.forEach(hand -> all.add(new Read.Hand(hand.participant(), hand.raisedAtMs(), cell))));
+        Map<String, Read.Hand> latest = new HashMap<>();
+        all.forEach(hand -> latest.put(hand.participant(), hand));
         List<Read.Hand> first = all.stream().limit(limit).toList();
         return new Read.HandPage(
-                first.stream().filter(hand -> isUp(placeOf(hand))).toList(),
+                first.stream()
+                        .filter(hand -> isUp(placeOf(hand)) && hand.equals(latest.get(hand.participant())))
+                        .toList(),
                 first.size() < limit
                         ? ""
                         : first.getLast().raisedAtMs() + "." + first.getLast().participant(),

@@ -15,13 +15,16 @@ import com.stagecast.relay.core.NodeContext;
 import com.stagecast.relay.core.Provision;
 import com.stagecast.relay.core.catalog.Electorate;
 import com.stagecast.relay.core.catalog.Floor;
+import com.stagecast.relay.core.catalog.LoweredHands;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.catalog.Notice;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.log.ReplicatedState;
 import com.stagecast.relay.core.mesh.Mesh;
+import com.stagecast.relay.core.reactions.ReactionMessage;
 import com.stagecast.relay.core.source.Application;
 import com.stagecast.relay.core.source.Checkpoint;
 import com.stagecast.relay.core.source.SpeakerCheckpoint;
@@ -38,6 +41,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -562,6 +566,54 @@ class RegistryStateTest {
         write(new Write.GrantFloor("final", "ann"));
         apply(new Command.Announce(call(new Write.GrantFloor("final", "bob"))));
         return state.fences().at(state.catalog().version());
+    }
+
+    @Test
+    void reactionsAndLoweredHandsOutlastASnapshotAndGoWithTheirRoom() throws IOException {
+        write(new Write.RaiseLevel("", Levels.MESSAGES));
+        long weight = state.catalog().weight();
+        write(new Write.CreateRoom("poll").withReactions(List.of("yes", "no")));
+        Room room = state.catalog().room("poll");
+        write(new Write.LowerHands("poll", "ann"));
+        for (List<Long> counts : List.of(List.of(3L, 1L), List.of(2L, 4L), List.of(9L, 9L, 9L))) {
+            apply(new Command.SaveReactions(
+                    1,
+                    List.of(
+                            new ReactionMessage.Row(room.id(), 7, counts),
+                            new ReactionMessage.Row(room.id(), 8, List.of(1L, 0L)))));
+        }
+
+        RegistryState original = state;
+        state = restored(bytesOf(state.snapshot()));
+        assertThat(bytesOf(state.summary())).isEqualTo(bytesOf(original.summary()));
+        assertThat(state.signals().reactionsOf(room).totals())
+                .containsExactly(Map.entry("yes", 4L), Map.entry("no", 4L));
+        assertThat(state.catalog().signals().loweredAtMs(room.id(), "ann")).isPositive();
+        apply(new Command.SaveReactions(1, List.of(new ReactionMessage.Row(room.id(), 8, List.of(2L, 0L)))));
+        assertThat(state.events().after("poll", 0, 10).events())
+                .extracting(Event::type)
+                .containsExactly(Event.Type.ROOM_CREATED, Event.Type.REACTIONS_COUNTED);
+
+        write(new Write.EndRoom("poll"));
+        assertThat(state.signals().tallies().rooms()).isEmpty();
+        assertThat(state.catalog().weight()).isEqualTo(weight);
+    }
+
+    @Test
+    void handsLoweredOneByOneAreBoundedUntilTheyRunOutOrAllAreLowered() {
+        write(new Write.CreateRoom("final"));
+        for (int i = 0; i < SignalRules.MOST_LOWERED_IN_ROOM; i++) {
+            write(new Write.LowerHands("final", "fan-" + i));
+        }
+        assertThat(problem(new Write.LowerHands("final", "ann"))).isEqualTo(Problem.LIMIT_REACHED);
+
+        Command.Call now = call(new Write.LowerHands("final", "ann"));
+        apply(new Command.Call(now.nonce(), now.requestId(), now.atMs() + LoweredHands.KEPT_MS + 1, now.write()));
+        assertThat(state.catalog().signals().loweredSingly()).hasSize(SignalRules.MOST_LOWERED_IN_ROOM - 1);
+        write(new Write.LowerHands("final"));
+        assertThat(state.catalog().signals().loweredSingly())
+                .extracting(LoweredHands::participant)
+                .containsExactly("ann");
     }
 
     private Command.Call call(Write<?> write) {
