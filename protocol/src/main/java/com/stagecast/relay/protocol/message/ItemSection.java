@@ -16,8 +16,11 @@ public final class ItemSection {
     /** More is on its way, so the manifests may name messages that are not lost. */
     public static final int MORE = 2;
 
-    /** The server is busy, or leaves out some of this listener's audio. No server is to be asked for messages meanwhile. */
-    public static final int NO_REPAIRS = 4;
+    /** The listener's link has no room for all of its audio, so no server is to be asked for messages. */
+    public static final int LINK_FULL = 4;
+
+    /** The server has no time or bandwidth for repairs, so only the standby is to be asked. */
+    public static final int BUSY = 8;
 
     public static final int MOST_HEAD_BYTES = 4;
 

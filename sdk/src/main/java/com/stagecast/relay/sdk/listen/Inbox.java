@@ -88,13 +88,13 @@ final class Inbox {
         }
         List<RoomItem> items = new ArrayList<>();
         int flags = ItemSection.read(body, stampNs, items);
-        from.refusesRepairs = (flags & ItemSection.NO_REPAIRS) != 0;
+        from.itemFlags = flags;
+        asks = body.remaining() == 0 ? 0 : asks; // it is most likely an answer
         for (RoomItem item : items) {
             if (item instanceof RoomMessage message) {
                 SenderInbox inbox = inboxOf(message.sender());
                 if (inbox != null) {
                     inbox.onMessage(message, message.sentNs() < startedNs - DATE_ERROR_NS, nowNs);
-                    asks = 0;
                 }
             } else if (item instanceof Manifest manifest) {
                 onManifest(manifest, (flags & ItemSection.GREETING) != 0 && from.id == firstLine, flags, nowNs);
@@ -203,11 +203,6 @@ final class Inbox {
         }
     }
 
-    /** A server that is busy, or thins this link's audio, needs all for the audio. So does a link whose answers are slow. */
-    private static boolean isInTrouble(Gate gate, @Nullable Line server, long nowNs) {
-        return gate.isJammed() || gate.jam.ration.waitNs(nowNs) > 0 || (server != null && server.refusesRepairs);
-    }
-
     private long ask(List<Wanted> lacking, Gate gate, Lines lines) {
         long nowNs = env.nowNs();
         if (lacking.isEmpty()) {
@@ -216,18 +211,25 @@ final class Inbox {
         } else if (askAtNs == Long.MAX_VALUE) {
             askAtNs = nowNs + FIRST_ASK_NS + Math.floorMod(firstLine, SCATTER_NS);
         } else if (nowNs >= askAtNs) {
+            Line server = lines.server();
+            int flags = server == null ? ItemSection.BUSY : server.itemFlags;
             Line standby = lines.standby();
             boolean hasStandby = standby != null && standby.keys() != null;
-            Line line =
-                    hasStandby && (lines.server() == null || ++asks % STANDBY_ONE_IN == 0) ? standby : lines.server();
-            if (line != null && !isInTrouble(gate, lines.server(), nowNs)) {
+            boolean isBusy = (flags & ItemSection.BUSY) != 0;
+            Line line = hasStandby && (isBusy || ++asks % STANDBY_ONE_IN == 0) ? standby : isBusy ? null : server;
+            if (line != null && (flags & ItemSection.LINK_FULL) == 0 && !isJammed(gate.jam, nowNs)) {
                 for (Wanted wanted : lacking) {
                     line.send(new Request.ResendMessages(wanted));
                 }
             }
-            askAtNs =
-                    nowNs + Math.min(LONGEST_RETRY_NS, (asks + 1) * SCATTER_NS / 2) + (line == null ? 0 : line.rttNs());
+            long restNs = isBusy ? LONGEST_RETRY_NS : Math.min(LONGEST_RETRY_NS, (asks + 1) * SCATTER_NS / 2);
+            askAtNs = nowNs + restNs + (line == null ? 0 : line.rttNs());
         }
         return askAtNs;
+    }
+
+    /** A link whose answers are slow, or a cell that is short of CPU, needs all that it has for the audio. */
+    private static boolean isJammed(Jam jam, long nowNs) {
+        return jam.isOn(nowNs) || jam.isOverload(nowNs) || jam.ration.waitNs(nowNs) > 0;
     }
 }

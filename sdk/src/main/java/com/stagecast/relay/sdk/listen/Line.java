@@ -6,6 +6,7 @@ import com.stagecast.relay.protocol.listen.AudioKeys;
 import com.stagecast.relay.protocol.listen.Mark;
 import com.stagecast.relay.protocol.listen.Reply;
 import com.stagecast.relay.protocol.listen.Request;
+import com.stagecast.relay.protocol.message.ItemSection;
 import com.stagecast.relay.protocol.secure.Certificate;
 import com.stagecast.relay.protocol.secure.Dialer;
 import com.stagecast.relay.protocol.secure.Session;
@@ -43,8 +44,8 @@ final class Line implements Failover.Standby {
     final PeerClock clock = new PeerClock();
     final Reception heard = new Reception();
 
-    /** Whether its last items said that it repairs no messages for now. */
-    boolean refusesRepairs;
+    /** The flags of its last {@link ItemSection}. */
+    int itemFlags;
 
     private final Env env;
     private final Jam jam;

@@ -116,13 +116,14 @@ class FencedMessagesTest implements ListenerEvents {
         assertThat(lastReadNs).isLessThan(answeredNs);
     }
 
+    /** The reader's cell gets nothing from outside but long datagrams, such as the message's, until it has been sent. */
     @Test
     void aMessageDoesNotOvertakeTheRemovalOfItsReader() {
         start(RoomInfo.Handoff.BARRIER).hush("ann");
         stage.listen("stays", "cell-1", this);
         stage.world.runFor(SECOND);
         stage.harm((from, to, bytes) ->
-                from.startsWith("cell-1") && to.startsWith("cell-1-voice") && bytes > 60 && bytes < LONG_BYTES
+                to.startsWith("cell-1-") && from.matches("registry.*|broker.*") && bytes < LONG_BYTES
                         ? Stage.Harm.LOST
                         : 0);
 

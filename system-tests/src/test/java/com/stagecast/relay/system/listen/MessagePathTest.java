@@ -120,6 +120,23 @@ class MessagePathTest {
         assertAllTold(crowd);
     }
 
+    /** It takes the loss for a full network, and for some seconds repairs nothing. */
+    @Test
+    void noneIsLostWithAServerThatLosesAFifthOfWhatItSends() {
+        List<Phone> crowd = start(1, 3, 14).seat(72, 60);
+        Address lossy = show.serverOf(crowd.getFirst()).process().address();
+
+        show.loses = (from, to, _) -> from.equals(lossy)
+                && show.byAddress.containsKey(to)
+                && show.world.random().nextInt(5) == 0;
+        sendFiveASecond(6);
+        show.loses = (_, _, _) -> false;
+        show.run(5000);
+
+        assertThat(show.count("network_overruns_total")).isPositive();
+        assertAllTold(crowd);
+    }
+
     @Test
     void aLostLastMessageIsFoundInASilentRoom() {
         start(1, 2, 6).talking = false;

@@ -75,7 +75,9 @@ final class BoardCursor {
         for (long place = next; hasRoom && place < board.end(); place++) {
             items.add(board.at(place));
         }
-        return items.isEmpty() ? null : new Parcel(items, hasRoom && !isBusy ? 0 : ItemSection.NO_REPAIRS);
+        return items.isEmpty()
+                ? null
+                : new Parcel(items, isBusy ? ItemSection.BUSY : hasRoom ? 0 : ItemSection.LINK_FULL);
     }
 
     void onSent(Parcel parcel) {

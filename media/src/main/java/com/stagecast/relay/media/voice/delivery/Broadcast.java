@@ -183,9 +183,8 @@ public final class Broadcast implements DatagramWave.Author {
         Thinning thinning =
                 wave.thinning != null && wave.thinning.leavesOutAny() && pace.mayThin() ? wave.thinning : null;
         BoardCursor cursor = wave.cursor;
-        Parcel parcel = cursor == null
-                ? null
-                : cursor.due(board, wave.startedNs, thinning == null && !pace.sheds(), pace.isBusy(), nowNs);
+        boolean hasRoom = thinning == null && !pace.sheds();
+        Parcel parcel = cursor == null ? null : cursor.due(board, wave.startedNs, hasRoom, pace.isBusy(), nowNs);
         long next;
         if (thinning != null) {
             next = sendThinned(wave, thinning, from, to, promiseNs, parcel, nowNs);
@@ -197,7 +196,7 @@ public final class Broadcast implements DatagramWave.Author {
         }
         if (cursor != null && parcel != null) {
             // What has no room beside the audio takes one more datagram, if the server has the time.
-            if (!parcel.isEmpty() && thinning == null && !pace.isBusy()) {
+            if (!parcel.isEmpty() && hasRoom && !Pace.isLate(pace.lagNs())) {
                 fanOut.sendItems(fanOut.all(wave), wave.size(), roomKey, parcel);
             }
             cursor.onSent(parcel);

@@ -72,7 +72,7 @@ final class Playback extends Recipient {
     void greet() {
         if (interests != Interests.NONE) {
             boolean isBusy = server.pace().isBusy();
-            int flags = ItemSection.GREETING | (isBusy ? ItemSection.NO_REPAIRS : 0);
+            int flags = ItemSection.GREETING | (isBusy ? ItemSection.BUSY : 0);
             broadcast()
                     .sendItems(this, broadcast().board().greeting(interests), flags, isBusy ? 1 : GREETING_DATAGRAMS);
         }
