@@ -53,7 +53,6 @@ The control hosts stay. They peak at 2.9 cores, so halving them would put 5.8 be
 1. **A server with a low weight takes its share of a rush only while it keeps up,** which is while nothing has been 100 ms late for 2 s. Otherwise it scales its offer by its weight.
 2. **A listener dials a deferred standby as soon as its server says that it is busy.**
 3. **A queue that only drains does not lengthen the rest.** Each join that it served counted as twenty who were asking at the doors, so the last listeners were told to wait 3.3 s, of which the servers idled for two.
-4. **A slow server stops sending listeners away once it keeps up.** It went on for the minute that its lateness is remembered.
 
 Seeds 1, 5, 13, 103, 104 and 202, which we tuned to. One run each.
 
@@ -73,21 +72,17 @@ Seeds 401 to 406 were not tuned to, and draw milder machines.
 | Before | 46, 0, 0, 85, 0, 0 | 4 | 6.3, 4.5, 4.5, 4.7, 4.5, 4.8 | 1,372 |
 | 1 to 3 | None | 6 | 4.7, 4.5, 4.5, 4.8, 4.5, 4.7 | 442 |
 
-| `slow-machines.toml` itself | Settled gap, ms | Standbys' share, % | Moved |
-|---|---|---|---|
-| 1 to 3 | 170, 170, 177, 181, 179, 150 | 1.3, 0.5, 1.0, 0.7, 1.3, 1.0 | 493 |
-| And 4 | 170, 170, 177, **238**, 179, 179 | 1.3, 0.5, 1.0, 0.7, 1.3, 0.6 | 368 |
-
-All twelve of those runs pass. So rule 4 gains only fewer moves here. Seeds with several very slow machines still miss a limit, and the scenario's test stays a known issue.
+`slow-machines.toml` itself passes on those six seeds, with settled gaps of 150 to 181 ms. Seeds 13, 103 and 104 still fail, on the standbys' share alone: 3.5, 3.6 and 7.6%.
 
 ## What failed
 
+- **Sending nobody more away once a slow server keeps up** ([patch](what-the-paused-broker-hid-moves.patch)) was meant to spare the full hosts. The settled gap went from 229, 216 and 230 ms to 243, 272 and 365 on seeds 13, 103 and 104, with no fewer moves. On seeds 401 to 406 it saved a quarter of the moves, and lengthened two gaps.
 - **Sending a slow server's whole queue on** ([patch](what-the-paused-broker-hid.patch)) made the rejoin longer, and the worst seed worse.
 - **Asking no listener for news of queues while the server is late.** Those reports are most of what a host is sent as it turns slow. The rule took 28% off its extra pings, but requests to standbys tripled, and the gap went from 171 to 221 ms. We take it that the reports are what makes the server gray.
 - We guessed that an empty server's lateness feeds itself, since it rose to 400 ms on some. A small case did not show that.
 
 ## What stands in the way
 
-- The simulation gives each thread a core of its own, so it cannot show what a full host suffers, and rule 4 rests on the table above. Newcomers still fill the sound servers while the slow ones have no weight.
+- The simulation gives each thread a core of its own, so it cannot show what a full host suffers. **Emptying slow servers still fills the others,** and only real machines can say whether a bound on that would be better.
 - A listener whose server and standby stall together waits for its spare.
 - After a region's loss the other cells are short of CPU. The slowest joins there gave up on hellos that were not answered in time, and were not told to rest. Rule 1 should spare them the slow servers, which was not measured.

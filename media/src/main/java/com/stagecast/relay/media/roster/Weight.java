@@ -35,13 +35,10 @@ final class Weight {
         return (int) (FULL * share);
     }
 
-    /**
-     * Whether so many listeners are too many to keep. Moving one has a cost, so a server keeps twice what it would be given, and all that
-     * it now plays to in time. Emptying it further would only fill the servers that may turn slow next.
-     */
+    /** Whether so many listeners are too many to keep. Moving one has a cost, so a server keeps twice what it would be given. */
     boolean isExceededBy(int listeners, double usual) {
         double kept = 2 * Math.max(share, deserved);
-        return !isBearable && !keepsUp && kept < 1 && listeners > kept * usual;
+        return !isBearable && kept < 1 && listeners > kept * usual;
     }
 
     /** The share of its seats to offer, since doors ignore weights in a rush. One that has been slow takes its part while it keeps up. */

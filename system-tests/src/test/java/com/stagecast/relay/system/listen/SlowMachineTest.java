@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Offers, standbys and seats follow each voice server's lateness over the last minute, against its cell's. */
@@ -209,20 +208,6 @@ class SlowMachineTest {
     @Test
     void oneThatIsStillSlowTakesNextToNone() {
         assertThat(joinsOfARush(30)).isLessThan(15);
-    }
-
-    @Test
-    void aServerThatKeepsUpAgainSendsNobodyMoreAway() {
-        seat(48);
-        stall(slow, 30);
-        show.world.runUntil(() -> slow.counter("sent_away_total") > 0, 20 * SECOND);
-        slow.process().setStalls(Stream.empty());
-        show.run(3000);
-        long kept = seatedOn(slow);
-        show.run(10_000);
-
-        assertThat(slow.counter("weight_percent")).isZero();
-        assertThat(seatedOn(slow)).isPositive().isEqualTo(kept);
     }
 
     /** At a server that turned slow 20 s before 500 came. */
