@@ -6,6 +6,8 @@ A caption must reach both brokers, be fenced with its speaker's frames, and be h
 
 **Who numbers.** The speaker does, since two brokers cannot agree. Listeners take a number that never comes for a loss, so whatever can be refused is refused in the SDK before it has one: size, topic, floor, rate and retained values. The broker checks all of that again. Its `TOO_FAST` only means "later", which is what the voices of a stage get when together they pass the room's rate. The SDK then refuses new messages until the queue moves. Three voices that each offered 5,000 bytes a second for 10 s got 52 to 60 messages into each broker, where the rate allows 60, and none was left unconfirmed. The two brokers admitted different ones, 61 in all: a hostile speaker can so get up to twice the rate.
 
+The fuzzer (`--messages`, seed 5007) found that a repeat of a later message could overtake one that waited. It was accepted, stuck behind the hole at every listener, and fenced. Messages now queue behind the first that a broker has held back.
+
 Dividing the rate by the number of voices needs no queue, but leaves the one voice of twelve that sends captions 166 bytes a second.
 
 **Who may send.** The first draft took messages only from the source that is on air. A browser has two sources, and a captioner works beside an encoder, so both needed an exception. Any source of the floor's holder may now send, and the check is gone.

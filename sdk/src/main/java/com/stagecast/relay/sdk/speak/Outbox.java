@@ -174,6 +174,10 @@ final class Outbox {
         for (Entry entry : new ArrayList<>(entries)) {
             if (entry.grant == receipt.grant() && entry.number == receipt.number() && !entry.isSettledAt(lane)) {
                 entry.answers[lane] = receipt.result();
+                Entry next = entry.isSettledAt(lane) ? firstHeldBackAt(lane) : null;
+                if (next != null) {
+                    next.dueNs = next.sentNs;
+                }
                 if (receipt.result() == SendResult.ACCEPTED) {
                     entry.tell(SendResult.ACCEPTED);
                 } else if (entry.isSettledAt(0) && entry.isSettledAt(1)) {
@@ -275,6 +279,16 @@ final class Outbox {
         return new SpeakMessage.Retention(lastExpired, numbers);
     }
 
+    /** Later ones queue behind it. One that overtook it would be accepted, and then be of no use if the floor were lost first. */
+    private @Nullable Entry firstHeldBackAt(int lane) {
+        for (Entry entry : entries) {
+            if (entry.answers[lane] == SendResult.TOO_FAST && env.nowNs() < entry.sentNs + RoomMessage.LIFE_NS) {
+                return entry;
+            }
+        }
+        return null;
+    }
+
     /** Returns when it is next due. */
     private long sendIfDue(Entry entry, long nowNs) {
         if (support != Support.YES || (entry.isSettledAt(0) && entry.isSettledAt(1))) {
@@ -285,7 +299,13 @@ final class Outbox {
         SpeakMessage.Send send =
                 new SpeakMessage.Send(entry.grant, entry.number, entry.sentNs, entry.message, retention(entry.grant));
         for (int lane = 0; lane < entry.answers.length; lane++) {
-            if (!entry.isSettledAt(lane)) {
+            if (entry.isSettledAt(lane)) {
+                continue;
+            }
+            Entry first = firstHeldBackAt(lane);
+            if (first != null && first.grant == entry.grant && first.number < entry.number) {
+                entry.answers[lane] = SendResult.TOO_FAST;
+            } else {
                 toLane.accept(send.write(out), lane);
             }
         }

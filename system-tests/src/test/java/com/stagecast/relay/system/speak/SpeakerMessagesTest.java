@@ -231,6 +231,30 @@ class SpeakerMessagesTest {
     }
 
     @Test
+    void oneThatWaitsForTheRoomsRateIsNotOvertaken() {
+        start(14);
+        Caster bo = show.caster("bo");
+        for (int i = 0; i < 7; i++) {
+            ann.send(OutgoingMessage.of("t", new byte[1024]));
+        }
+        show.run(100);
+        show.cluster.ok(new Write.GrantFloor(ROOM, "bo"));
+        show.run(100);
+
+        for (int i = 0; i < 6; i++) {
+            bo.send(OutgoingMessage.of("t", "x".repeat(1024)));
+        }
+        show.run(10);
+        bo.send(OutgoingMessage.of("t", "short"));
+        show.run(300);
+        show.cluster.ok(new Write.GrantFloor(ROOM, "ann"));
+        show.run(1000);
+
+        assertThat(bo.results).hasSize(7).contains(ACCEPTED, NO_FLOOR).isSorted();
+        assertThat(bo.accepted).doesNotContain("short");
+    }
+
+    @Test
     void aMessengerCaptionsAnotherSourcesSoundAheadOfTime() {
         start(9);
         Caster captioner = show.new Caster("ann", SpeakerOptions.MESSENGER);
