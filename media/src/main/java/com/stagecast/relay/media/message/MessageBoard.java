@@ -7,6 +7,7 @@ import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.message.RoomValue;
 import com.stagecast.relay.protocol.message.Wanted;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -63,9 +64,9 @@ public record MessageBoard(
                 .toList();
     }
 
-    /** Those of the wanted messages that are kept, in their order, and then a speaker's manifest. Empty if there are none. */
+    /** Those of the wanted messages that are kept, in the order of asking, and then a speaker's manifest. Empty if there are none. */
     public List<RoomItem> answer(Wanted wanted) {
-        NavigableMap<Long, RoomItem> found = new TreeMap<>();
+        NavigableMap<Long, RoomItem> found = new TreeMap<>(Comparator.comparingInt(wanted.numbers()::indexOf));
         Stream.concat(retained.stream(), recent.stream().map(Arrival::message))
                 .filter(message -> message.sender().equals(wanted.sender())
                         && wanted.numbers().contains(message.number()))

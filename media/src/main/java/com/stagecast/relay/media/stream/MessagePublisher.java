@@ -14,6 +14,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongFunction;
@@ -61,12 +62,16 @@ public final class MessagePublisher {
         add(room, item, 0, to);
     }
 
-    /** For a subscriber that has nothing of the room. */
+    /** For a subscriber that has nothing of the room. The retained go first and then the newest, which is all that a newcomer there waits for. */
     void sendAll(long room, Link to) {
         RoomLog kept = logs.apply(room);
         if (kept != null) {
             for (SenderLog log : kept.senders()) {
-                log.messages().forEach(message -> send(room, message, to));
+                log.messages().stream()
+                        .sorted(Comparator.comparing(log::retains)
+                                .thenComparingLong(RoomMessage::number)
+                                .reversed())
+                        .forEach(message -> send(room, message, to));
                 addManifest(room, log, to);
             }
         }

@@ -5,7 +5,7 @@ import com.stagecast.relay.protocol.wire.Reader;
 import com.stagecast.relay.protocol.wire.Writer;
 import java.util.List;
 
-/** The numbers of one sender's messages that a receiver lacks, rising. */
+/** The numbers of one sender's messages that a receiver lacks, the most urgent first. */
 public record Wanted(MessageSender sender, List<Long> numbers) {
     public static final int MOST = 32;
 

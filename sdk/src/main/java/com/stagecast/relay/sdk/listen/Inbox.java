@@ -57,7 +57,8 @@ final class Inbox {
     /** Those that have something to hand over, to ask for or to give up. */
     private final List<SenderInbox> busy = new ArrayList<>();
 
-    private final long startedNs;
+    private long dialledNs;
+    private long joinedNs;
     private long series = -1;
     private long firstLine;
     private long heardForNs;
@@ -73,7 +74,6 @@ final class Inbox {
         this.events = events;
         this.aside = aside;
         this.hasSlept = hasSlept;
-        startedNs = env.nowNs();
         interests = (events.wantsMessages() ? Interests.MESSAGES : 0)
                 | (events.wantsListenerCount() ? Interests.LISTENER_COUNT : 0)
                 | (events.wantsReactions() ? Interests.REACTIONS : 0);
@@ -94,7 +94,7 @@ final class Inbox {
             if (item instanceof RoomMessage message) {
                 SenderInbox inbox = inboxOf(message.sender());
                 if (inbox != null) {
-                    inbox.onMessage(message, message.sentNs() < startedNs - DATE_ERROR_NS, nowNs);
+                    inbox.onMessage(message, message.sentNs() < dialledNs - DATE_ERROR_NS, nowNs);
                 }
             } else if (item instanceof Manifest manifest) {
                 onManifest(manifest, (flags & ItemSection.GREETING) != 0 && from.id == firstLine, flags, nowNs);
@@ -112,7 +112,11 @@ final class Inbox {
 
     /** Only the greeting of its first join says what came before it. */
     void onJoined(Line line) {
-        firstLine = firstLine == 0 ? line.id : firstLine;
+        if (firstLine == 0) {
+            firstLine = line.id;
+            dialledNs = line.dialedNs;
+            joinedNs = env.nowNs();
+        }
     }
 
     /** Hands over what is ready, asks for what is missing, and returns when to call again. */
@@ -138,9 +142,13 @@ final class Inbox {
         if (inbox == null) {
             return;
         }
-        long start = isGreeting ? manifest.last() + 1 : heardForNs >= KNOWS_SENDERS_AFTER_NS ? 1 : manifest.first();
+        boolean hasJustBegun = heardForNs >= KNOWS_SENDERS_AFTER_NS;
+        long start = isGreeting ? manifest.last() + 1 : hasJustBegun ? 1 : manifest.first();
         long beforeNs = inbox.vouchedUntilNs();
-        inbox.onManifest(manifest, start, (flags & ItemSection.MORE) != 0, nowNs);
+        inbox.onManifest(manifest, start, isGreeting || hasJustBegun, (flags & ItemSection.MORE) != 0, nowNs);
+        if (nowNs - joinedNs < RoomMessage.LIFE_NS - DATE_ERROR_NS) {
+            inbox.onExpiredSoonAfterJoin(manifest.first() - 1);
+        }
         long untilNs = inbox.vouchedUntilNs();
         if (untilNs > beforeNs) {
             aside.accept(() -> events.onVouched(manifest.sender(), untilNs - Gate.HAND_OVER_NS));

@@ -19,6 +19,7 @@ import com.stagecast.relay.protocol.wire.Reason;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.sdk.Relay;
 import com.stagecast.relay.sdk.locate.TokenRoom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * the servers, and {@link Status} tells the application how things stand.
  */
 public final class ListenerMachine implements Machine {
+    /** A greeting and the audio around it. */
+    private static final int MOST_EARLY_WITH_MESSAGES = 8;
+
     private final Env env;
     private final Relay relay;
     private final Gate gate;
@@ -45,7 +49,8 @@ public final class ListenerMachine implements Machine {
     private final Inbox inbox;
     private final QualityMeter meter;
     private final @Nullable SpeakerNames names;
-    private byte @Nullable [] earlyAudio; // it overtook a welcome, and may be the last before a pause
+    private final List<byte[]> earlyAudio =
+            new ArrayList<>(0); // it overtook a welcome, and may be the last before a pause
     private List<Address> doors = List.of();
     private long dueNs;
 
@@ -260,7 +265,10 @@ public final class ListenerMachine implements Machine {
         if (dialled != null && dialled.awaitsWelcomeFrom(from) && AudioCipher.mayBeFor(dialled.id, in)) {
             dialled.onAudio(nowNs);
             dueNs = 0; // to ask for the welcome again
-            earlyAudio = Arrays.copyOf(in.array(), in.limit());
+            if (earlyAudio.size() == (gate.inbox == null ? 1 : MOST_EARLY_WITH_MESSAGES)) {
+                earlyAudio.remove(0);
+            }
+            earlyAudio.add(Arrays.copyOf(in.array(), in.limit()));
         } else {
             env.counters().dropped(whyDropped).increment();
         }
@@ -322,10 +330,10 @@ public final class ListenerMachine implements Machine {
         inbox.onJoined(line);
         resumer.onWelcome(welcome);
         navigator.onWelcome(line, welcome, nowNs);
-        byte[] early = earlyAudio;
-        earlyAudio = null;
-        if (early != null) {
-            onAudio(line.address, new Reader(early));
+        List<byte[]> early = new ArrayList<>(earlyAudio);
+        earlyAudio.clear();
+        for (byte[] datagram : early) {
+            onAudio(line.address, new Reader(datagram));
         }
     }
 

@@ -36,6 +36,9 @@ final class SenderInbox {
     /** Below this, messages are from before the listener joined, and only retained ones are wanted. */
     private long owedFrom;
 
+    /** Up to this, messages are taken for owed only until one of them shows by its date that it is from before. */
+    private long doubtfulUpTo;
+
     private long missed;
     private long dueNs = Long.MAX_VALUE;
 
@@ -68,15 +71,24 @@ final class SenderInbox {
 
     /**
      * @param start the first number that is owed, if this is the sender's first manifest
+     * @param isSure false if that number may well be from before the listener joined
      * @param isAhead whether it may name messages that the server has yet to send
      */
-    void onManifest(Manifest newer, long start, boolean isAhead, long nowNs) {
-        owedFrom = manifest == null ? Math.max(owedFrom, start) : owedFrom;
+    void onManifest(Manifest newer, long start, boolean isSure, boolean isAhead, long nowNs) {
+        if (manifest == null) {
+            owedFrom = Math.max(owedFrom, start);
+            doubtfulUpTo = isSure ? 0 : newer.last();
+        }
         manifest = manifest == null || newer.last() >= manifest.last() ? newer : manifest;
         manifestNs = nowNs;
         floorGrant = Math.max(floorGrant, newer.floorGrant());
         vouchedUntilNs = Math.max(vouchedUntilNs, newer.vouchedUntilNs());
         learn(isAhead ? Math.min(newer.last(), owedFrom - 1) : newer.last(), nowNs);
+    }
+
+    /** Messages up to this number have ended their life so soon that they must be from before the listener joined. */
+    void onExpiredSoonAfterJoin(long upTo) {
+        owedFrom = Math.max(owedFrom, Math.min(upTo, doubtfulUpTo) + 1);
     }
 
     /** The clock has stood still, so nothing is known of a speaker's fence. */
@@ -129,12 +141,15 @@ final class SenderInbox {
         List<Long> numbers = new ArrayList<>();
         long from = Math.max(Math.max(next, owedFrom), Math.max(known.first(), last - MOST_HELD));
         for (long number : known.retained()) {
-            if (number >= next && number < from && !held.containsKey(number)) {
+            if (number >= next && number <= last && !held.containsKey(number)) {
                 numbers.add(number);
             }
         }
-        for (long number = from; number <= last && numbers.size() < Wanted.MOST; number++) {
-            if (!held.containsKey(number)) {
+        // The newest first, while any of them may make those before it needless.
+        boolean isDownward = from <= doubtfulUpTo;
+        for (long step = 0; step <= last - from && numbers.size() < Wanted.MOST; step++) {
+            long number = isDownward ? last - step : from + step;
+            if (!held.containsKey(number) && !numbers.contains(number)) {
                 numbers.add(number);
             }
         }

@@ -196,6 +196,27 @@ class MessagePathTest {
         assertThat(show.phones.subList(4, 6)).allMatch(late -> late.told.equals(List.of(2L, 5L, 7L)));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNewcomerWhoseGreetingIsLostDoesNotWaitForAllThatCameBefore(boolean isTalking) {
+        start(1, 2, 15).talking = isTalking;
+        show.seat(4, 20);
+        for (int i = 1; i <= 7; i++) {
+            Write.SendMessage large = new Write.SendMessage(Show.ROOM, "topic", new byte[1000]);
+            send(i == 6 ? large.retained() : large);
+        }
+        show.run(1000);
+        Phone late = show.phone(show.token("late"), ListenerOptions.DEFAULT, 200);
+        show.loses = (_, to, datagram) ->
+                to.equals(late.process.address()) && datagram[0] == Datagram.AUDIO && late.machine.seating() == null;
+
+        show.world.runUntil(() -> late.machine.seating() != null, 2 * Timing.SECOND);
+        show.run(900);
+        assertThat(late.told).containsExactly(6L);
+        show.run(6000);
+        assertThat(late.told).containsExactly(6L);
+    }
+
     @Test
     void aServerThatMissedTheClearingOfATopicDropsItsValue() {
         Phone first = start(1, 1, 9).seat(1, 20).getFirst();
