@@ -171,6 +171,7 @@ public final class Reads {
     }
 
     private HandReads hands(String room, Cells cells) {
+        state.messages().requireLevel();
         return new HandReads(cells, state.catalog().signals(), room(room).id());
     }
 
