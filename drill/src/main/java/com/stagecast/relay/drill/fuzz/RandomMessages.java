@@ -11,6 +11,30 @@ public final class RandomMessages {
 
     private static final Pattern RUN_S = Pattern.compile("run_s = ([0-9.]+)");
 
+    private static final String SILENT_ROOM = """
+
+            [[rooms]]
+            id = "silent"
+            listeners = 3
+            stay_s = [2, 30]
+            talk = "never"
+            %s
+            [talk.never]
+            silence = "nothing"
+            spurt_s = 0.02
+            pause_s = 1000
+            """;
+    private static final String STAGE = """
+
+            [[rooms]]
+            id = "panel"
+            listeners = 2
+            stage = true
+            speakers = 2
+            turn_s = [3, 9]
+            talk = "friend"
+            %s""";
+
     private RandomMessages() {}
 
     /** Loss is judged where the schedule has a limit on gaps. Otherwise it need only be reported. */
@@ -24,37 +48,12 @@ public final class RandomMessages {
         if (toml.contains("ordinary_gap_ms") || toml.contains("\ngap_ms")) {
             longer = longer.replace("[pass]\n", "[pass]\nmessages_missed = 0\n");
         }
-        String stage = toml.contains("listener_clients") ? "" : """
-                [[rooms]]
-                id = "panel"
-                listeners = 2
-                stage = true
-                speakers = 2
-                turn_s = [3, 9]
-                talk = "chat"
-                """ + keys(dice);
-        return longer + """
-
-                [[rooms]]
-                id = "silent"
-                listeners = 3
-                stay_s = [2, 30]
-                talk = "never"
-                %s
-                %s
-                [talk.never]
-                silence = "nothing"
-                spurt_s = 0.02
-                pause_s = 1000
-
-                [talk.chat]
-                silence = "nothing"
-
-                [[events]]
-                at_s = %s
-                do = "react"
-                room = "match"
-                """.formatted(keys(dice), stage, text(dice.between(2, 8)));
+        longer += "\n[[events]]\nat_s = %s\ndo = \"react\"\nroom = \"match\"\n".formatted(text(dice.between(2, 8)));
+        if (!toml.contains("id = \"side\"")) {
+            return longer; // a schedule with one room may have no seat to spare
+        }
+        longer += SILENT_ROOM.formatted(keys(dice));
+        return toml.contains("listener_clients") ? longer : longer + STAGE.formatted(keys(dice));
     }
 
     /** Now and then a sender is over its room's limit. */

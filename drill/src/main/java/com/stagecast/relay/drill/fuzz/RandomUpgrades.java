@@ -12,6 +12,7 @@ import com.stagecast.relay.drill.fault.Injection;
 import com.stagecast.relay.drill.judge.Judge;
 import com.stagecast.relay.drill.judge.Report;
 import com.stagecast.relay.drill.play.Player;
+import com.stagecast.relay.drill.record.HostRecord;
 import com.stagecast.relay.drill.rig.sim.GuestBuild;
 import com.stagecast.relay.drill.rig.sim.SimCluster;
 import com.stagecast.relay.drill.rig.sim.SimRig;
@@ -48,6 +49,8 @@ public final class RandomUpgrades {
     private static final long BEGINS_NS = 8 * Timing.SECOND;
     private static final long FILE_WITHIN_NS = 16 * Timing.SECOND;
 
+    private static final List<String> SIGNS_OF_LEVEL_2 = List.of(
+            "backend_message_latency_p50_ms", "speaker_message_latency_p50_ms", "hands_checked", "reactions_counted");
     private static final String SHOW = """
             name = "upgrade"
             speaker_link = "near"
@@ -67,6 +70,9 @@ public final class RandomUpgrades {
             speakers = 3
             turn_s = [1, 4]
             deposed_keeps_sending = { share = 0.6, for_s = [0.3, 3] }
+            messages = { backend_per_s = 1, speaker_per_s = 2, bytes = [32, 600], timed = 0.5, retained = 0.2 }
+            react_every_s = [1, 10]
+            hands = { share = 0.8, for_s = [5, 60] }
 
             [[rooms]]
             id = "brief"
@@ -91,6 +97,7 @@ public final class RandomUpgrades {
             [pass]
             gap_ms = 500
             rejoin_s = 0.5
+            messages_missed = 0
             """;
 
     private final long seed;
@@ -108,6 +115,8 @@ public final class RandomUpgrades {
     private String doing = "starting";
     private int turns;
     private int faults;
+    /** On the rig's clock, which is 3 s ahead of the scenario's. Clients have those to notice the raise. */
+    private long raisedNs;
 
     /** Whether a node has been started that may be sent what it cannot read. */
     private boolean wasTooLate;
@@ -140,11 +149,16 @@ public final class RandomUpgrades {
         rig.at(BEGINS_NS, this::operate); // It runs the world itself, inside the player's run.
         Report report;
         try {
-            report = Judge.judge(scenario, List.of(Player.play(scenario, rig)), 0);
+            HostRecord record = Player.play(scenario, rig);
+            record.tally().levelRaisedNs = raisedNs;
+            report = Judge.judge(scenario, List.of(record), 0);
         } catch (RuntimeException | AssertionError bug) {
             return new SeedRun(seed, List.of(doing + ": " + SeedRun.describe(bug)), Map.of(), faults, 0);
         }
         violations.addAll(report.problems());
+        SIGNS_OF_LEVEL_2.stream()
+                .filter(figure -> report.details().getOrDefault(figure, 0.0) == 0)
+                .forEach(figure -> violations.add("even after the raise, there was no " + figure));
         long handoffs = report.details().getOrDefault("handoffs", 0.0).longValue();
         return new SeedRun(seed, violations, report.values(), faults, handoffs);
     }
@@ -218,6 +232,7 @@ public final class RandomUpgrades {
         if (cluster.ok(new Read.GetCluster()).upgrade().level() != level) {
             violations.add("level " + level + " is not in force");
         }
+        raisedNs = rig.nowNs();
         List<Node> nodes = rollout.steps().get(dice.whole(0, rollout.steps().size() - 1));
         begin("going back too late, at " + names(nodes));
         wasTooLate = baseLevel < level;

@@ -116,7 +116,7 @@ final class Hands {
     /** Whether a change was followed by enough time with no fault, up to {@code byNs}. */
     private boolean hasSettled(Hand hand, long changedNs, long byNs) {
         long sinceNs = byNs - SETTLES_NS;
-        return changedNs <= sinceNs
+        return Math.max(changedNs, evidence.tally.levelRaisedNs) <= sinceNs
                 && evidence.programme.faultyNs(sinceNs, byNs) == 0
                 && hand.stalls().stream().noneMatch(stall -> stall.fromNs() <= byNs && stall.toNs() >= sinceNs);
     }

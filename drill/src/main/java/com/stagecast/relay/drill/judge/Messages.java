@@ -19,6 +19,9 @@ import org.HdrHistogram.Histogram;
 
 /** Holds the messages that apps were handed against what was sent, refused and fenced. {@link Omissions} finds what they lacked. */
 final class Messages {
+    /** A message that came in time may wait another second behind one that did not. Its date may be out by a frame's life. */
+    private static final long OLDEST_NS = RoomMessage.LIFE_NS + Timing.SECOND + Timing.MAX_AGE_NS;
+
     private final Evidence evidence;
     private final Tally tally;
     private final Map<Integer, Map<Author, SortedMap<Integer, Sent>>> sentByRoom = new HashMap<>();
@@ -93,7 +96,7 @@ final class Messages {
             } else if (last.atNs + evidence.clockErrorNs > fencedNs) {
                 String when = "%.1f ms after its fence".formatted((last.atNs - fencedNs) / 1e6);
                 tally.count(Key.FENCED_FRAMES, last.atNs, what + when);
-            } else if (!stamp.retained() && last.atNs - RoomMessage.LIFE_NS - Timing.MAX_AGE_NS > sent.answeredNs()) {
+            } else if (!stamp.retained() && last.atNs - OLDEST_NS > sent.answeredNs()) {
                 String when = "%.1f s after it was sent".formatted((last.atNs - sent.answeredNs()) / 1e9);
                 tally.count(Key.PLAYED_LATE, last.atNs, what + when);
             }

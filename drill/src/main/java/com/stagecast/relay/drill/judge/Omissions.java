@@ -17,8 +17,10 @@ import java.util.TreeMap;
 
 /** Judges the messages that one {@link Stay} lacks: whether it was promised them, and whether it was told that it missed them. */
 final class Omissions {
-    /** With no fault, a message has reached every listener by then, even over a lossy link. */
+    /** With no fault, a message has reached every server by then. */
     private static final long SPREADS_NS = Timing.SECOND;
+    /** And every listener, even one whose link lost it and the next notice of it. */
+    private static final long REPAIRED_NS = 3 * Timing.SECOND;
     /** With no fault, a listener has been told by then of one that it could not get. */
     private static final long REPORTED_NS = LIFE_NS + 2 * Timing.SECOND;
 
@@ -48,6 +50,10 @@ final class Omissions {
             List<Sent> accepted =
                     log.values().stream().filter(sent -> !sent.refused()).toList();
             judgeStream(accepted, runs);
+            // A speaker's message has its number before a broker refuses it for the loss of the floor.
+            account(author.term()).most += log.values().stream()
+                    .filter(sent -> sent.refused() && !author.isBackend() && !staysOnAir(sent, sent.answeredNs()))
+                    .count();
             judgeRetained(
                     accepted.stream().filter(sent -> sent.stamp().retained()).toList(), runs);
         });
@@ -72,7 +78,7 @@ final class Omissions {
             }
             Account account = account(sent.stamp().author().term());
             account.most += sentNs < stay.toNs() + SPREADS_NS && !hadSpread(sent, stay.startedNs()) ? 1 : 0;
-            if (sentNs < Math.max(stay.fromNs(), evidence.tally.messages.owedFromNs)
+            if (sentNs < Math.max(stay.fromNs(), evidence.tally.levelRaisedNs)
                     || sent.answeredNs() == MessageTally.NEVER) {
                 continue;
             }
@@ -122,7 +128,7 @@ final class Omissions {
                         stay.fromNs(),
                         "got %s in place of %d"
                                 .formatted(describe(older), due.stamp().serial())));
-        long byNs = stay.fromNs() + SPREADS_NS;
+        long byNs = stay.fromNs() + REPAIRED_NS;
         boolean wasOwed = byNs <= stay.toNs()
                 && evidence.programme.faultyNs(stay.startedNs(), byNs) == 0
                 && !stay.wasStalled(stay.startedNs(), byNs)
@@ -142,7 +148,7 @@ final class Omissions {
     /** A speaker's message is given the time that faults take, and goes with its grant if that ends meanwhile. */
     private boolean isOverdue(Sent sent) {
         long faultyNs = evidence.programme.faultyNs(sent.stamp().sentNs(), sent.answeredNs() + LIFE_NS);
-        long dueNs = sent.answeredNs() + (faultyNs == 0 ? 2 * SPREADS_NS : LIFE_NS + SPREADS_NS);
+        long dueNs = sent.answeredNs() + (faultyNs == 0 ? REPAIRED_NS : LIFE_NS + SPREADS_NS);
         return dueNs <= stay.toNs() && staysOnAir(sent, dueNs);
     }
 

@@ -23,9 +23,6 @@ public final class MessageTally {
 
     public final Histogram speakerLatency = Histograms.withDigits(2);
 
-    /** Before this, the cluster was at a level that has no messages. */
-    public long owedFromNs = Long.MIN_VALUE;
-
     private final transient Map<Stay, Alike> byStay = new LinkedHashMap<>();
 
     /**
@@ -86,7 +83,6 @@ public final class MessageTally {
     }
 
     void add(MessageTally other) {
-        owedFromNs = Math.max(owedFromNs, other.owedFromNs);
         sent.addAll(other.sent);
         fences.addAll(other.fences);
         for (Deliveries theirs : other.deliveries.values()) {

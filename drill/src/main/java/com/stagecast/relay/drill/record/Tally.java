@@ -38,6 +38,8 @@ public final class Tally {
     public final SortedMap<Integer, List<ReactionTally>> reactionsByRoom = new TreeMap<>();
 
     public final HandTally hands = new HandTally();
+    /** Before this, the cluster was at a level that has neither messages nor hands. */
+    public long levelRaisedNs = Long.MIN_VALUE;
 
     public final Waits waits = new Waits();
 
@@ -181,6 +183,7 @@ public final class Tally {
             }
         });
         hands.add(other.hands);
+        levelRaisedNs = Math.max(levelRaisedNs, other.levelRaisedNs);
         other.reignsByRoom.forEach((room, reigns) -> reigns(room).add(reigns));
         other.byFault.forEach((fault, tally) -> ofFault(fault).add(tally));
         other.waits.all().forEach(waits::add);

@@ -55,6 +55,17 @@ class RandomSchedulesTest {
                 RandomScenario.withMoves(RandomScenario.usual(seed, false).toToml()))));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, false", "4, false", "5, false", "1, true", "2, true", "3, true"})
+    @Slow
+    void messagesReactionsAndHandsKeepTheirPromises(long seed, boolean harsh) {
+        SeedRun run = SeedRun.run(Scenario.parse(
+                RandomMessages.addTo(RandomScenario.usual(seed, harsh).toToml(), seed)));
+
+        assertHeld(run);
+        assertThat(run.values()).containsKey(Key.MESSAGE_LATENCY_P99_MS);
+    }
+
     /** The servers' threads stall and run each other's turns, and the simulation fails if RTP leaves out of order. */
     @ParameterizedTest
     @CsvSource({"1, false", "2, false", "3, false", "4, false", "1, true", "2, true"})

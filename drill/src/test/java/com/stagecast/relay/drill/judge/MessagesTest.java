@@ -117,7 +117,7 @@ class MessagesTest {
     @Test
     void catchesAMessageThatOutlivedItsFiveSeconds() {
         MessageStamp stamp = send(Author.BACKEND, 1).getFirst();
-        join(0).onMessage(handed(stamp, stamp.write(room, 200)), 6 * SECOND);
+        join(0).onMessage(handed(stamp, stamp.write(room, 200)), 7 * SECOND);
 
         assertOnly(judge(), Key.PLAYED_LATE, 1);
     }
