@@ -65,7 +65,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Nobody is judged silent by a node that is not listening](decisions/not-listening.md)
 - [A member's work grows with hand-offs, and not with the cluster](decisions/registry-traffic.md)
 - [A far registry gathers for as long as its distance allows](decisions/a-far-registry.md)
-- [A broker that sheds its audio loses its slot](decisions/a-slow-broker.md)
+- [Replacing a broker that sheds its audio made the night worse](decisions/a-slow-broker.md)
 - [A drill's hosts follow the reference clock](decisions/hosts-follow-the-clock.md)
 - [Look-ups come after joins](decisions/look-ups-after-joins.md)
 - [A cued hand-off](decisions/cued-hand-off.md)

@@ -1,4 +1,6 @@
-# A broker that sheds its audio loses its slot
+# Replacing a broker that sheds its audio made the night worse
+
+**This design lost, and is kept as [a patch](a-slow-broker.patch).** It passed its simulated tests, and [failed on real machines](#what-real-machines-showed).
 
 ## The problem
 
@@ -29,7 +31,17 @@ In `SlowBrokerTest` the lane carries again about 1.7 s after its broker drops to
 | Move the slot to a broker that has one already | If the rooms are why it sheds, they would take that one down too |
 | Time the probes at the registry | The leader's own lag and the way's jitter are in that figure |
 
-## What is left
+## What real machines showed
+
+In [the second night](../measurements/the-night-again.md) it deposed brokers 59 times, where the first night had 14 deposals in all. Brokers shed 46 million datagrams, against 9.6 million, and lane A brought the cells a third less than lane B.
+
+- **Slots piled up.** A broker that was deposed counted as slow for a minute, so the idle ones that did not soon ran out. Several slots that were taken in one turn all saw the same broker as idle, and all went to it. `broker-a20` had four, and later two brokers had eight between them.
+- **It fed itself.** A broker with several slots sheds, loses them all, and passes them on together. So did one that had only just taken a slot, while its speakers were still dialling.
+- **The balancer fought it.** Slot 15 changed hands ten times in a minute, since a broker that had been emptied was the idle one that the balancer wanted.
+
+The tests had one slow broker and sound spares. With a fifth of all cores stolen there is no sound spare, and a move costs more than a slow broker does. A next try should move one slot at a time, and be run against the replay of stolen time on all brokers at once.
+
+## What it left open
 
 The line for late timers comes from stolen time, since no real run has counted them. A broker that is late but sheds nothing keeps its slot, and so does a main room's.
 If the spare proves no better, the slot stays there, and the first broker is tried again after a minute.

@@ -476,7 +476,6 @@ public final class Registry implements Machine, Operations {
                 barrier.onAck(from, ack);
                 diagnoses.onAck(from, ack);
             }
-            case FenceMessage.Strain strain when from.role() == Role.BROKER -> brokers.onStrain(from, strain);
             case FenceMessage.Distance distance
             when from.role() == Role.BROKER -> distances.onReport(from.node(), distance);
             case FenceMessage.Settle settle when from.role() == Role.BROKER -> barrier.onSettle(from, settle);

@@ -107,14 +107,6 @@ public sealed interface FenceMessage {
     record Ack(long room, long version, long quietNs, long missedUpTo) implements FenceMessage {}
 
     /**
-     * How a broker has kept up over the last 1.6 s. From level 2 it goes with each answer to a probe.
-     *
-     * @param isShedding whether it has dropped over a third of its rooms' audio
-     * @param latePercent how many of its timers were late
-     */
-    record Strain(boolean isShedding, int latePercent) implements FenceMessage {}
-
-    /**
      * The registry asks a broker for a deadline on the voices that a notice ends. The first that it gets fixes one.
      *
      * @param asker names one leader's run of one barrier
@@ -186,8 +178,6 @@ public sealed interface FenceMessage {
                 out.u8(9).text(second).u64(nonce).varint(version);
             case Countdown(long room, long version, long leftNs) ->
                 out.u8(10).varint(room).varint(version).varint(leftNs);
-            case Strain(boolean isShedding, int latePercent) ->
-                out.u8(30).bool(isShedding).u8(latePercent);
             case Query(long room, long version) -> out.u8(4).varint(room).varint(version);
             case Ack(long room, long version, long quietNs, long missedUpTo) ->
                 out.u8(5).varint(room).varint(version).u64(quietNs).varint(missedUpTo);
@@ -245,7 +235,6 @@ public sealed interface FenceMessage {
             case 13 -> new ListInUse(in.varint());
             case 22 -> new Settle(in.varint(), in.varint(), in.varint(), in.choice(Lane.values()));
             case 23 -> new Settled(in.varint(), in.varint(), in.varint(), in.u64());
-            case 30 -> new Strain(in.bool(), in.u8());
             default -> throw new MalformedException("unknown fence message");
         };
     }

@@ -11,7 +11,7 @@ public record Levels(int lowest, int highest) {
     /** In force until a raise or a founding says otherwise. */
     public static final int FIRST = 1;
 
-    /** Adds messages, reactions and raised hands, and brokers' reports of how they keep up. */
+    /** Adds messages, reactions and raised hands. */
     public static final int MESSAGES = 2;
 
     /** This build's. Code takes its node's from {@code NodeContext.levels()}, which a test may set. */

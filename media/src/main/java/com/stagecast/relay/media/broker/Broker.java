@@ -54,7 +54,6 @@ public final class Broker implements Machine {
     private final Publisher bridges;
     private final BrokerRecordings recordings;
     private final Flows flows;
-    private final Strain strain;
     private final Stages stages;
     private final BrokerMessages messages;
     private final MixDemand mixes;
@@ -84,9 +83,8 @@ public final class Broker implements Machine {
         bridges = new Publisher(env, mesh, cells.bookmarks, LONGEST_QUIET_NS, this::liveSlots, lease::askedNs, sizes);
         Microphones microphones = new Microphones(env, mesh, filing, cells);
         recordings = new BrokerRecordings(env, mesh, self, lease, microphones, bridges);
-        strain = new Strain(env);
-        flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, recordings, strain);
-        witness = new Witness(env, mesh.catalog(), airtime, holdover, microphones, strain);
+        flows = new Flows(env, threads, mesh, self.lane(), lease, bridges, recordings);
+        witness = new Witness(env, mesh.catalog(), airtime, holdover, microphones);
         messages = new BrokerMessages(env, mesh.catalog(), self, lease, tenures, airtime, witness, bridges);
         mixes = new MixDemand(bridges, microphones);
         stages = new Stages(env, mesh.catalog(), microphones);
@@ -151,13 +149,6 @@ public final class Broker implements Machine {
 
     @Override
     public long onTick() {
-        strain.onTick(env.nowNs());
-        long nextNs = tick();
-        strain.awaitTick(nextNs, env.nowNs());
-        return nextNs;
-    }
-
-    private long tick() {
         witness.onTick();
         long askAtNs = Math.min(holdover.onTick(), messages.onTick());
         askAtNs = Math.min(askAtNs, reactions.onTick(env.nowNs()));

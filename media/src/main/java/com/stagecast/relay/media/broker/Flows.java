@@ -42,7 +42,6 @@ final class Flows {
     private final BrokerRecordings recordings;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<String, List<Flow>> byRoomName = new LinkedHashMap<>();
-    private final Strain strain;
     private final Counter shed;
     private final Counter malformed;
     private final Mesh mesh;
@@ -61,16 +60,7 @@ final class Flows {
     private record Shard(Forwarder forwarder, Mailbox mailbox) {}
 
     /** With one thread, the only forwarder shares the hub's. */
-    Flows(
-            Env env,
-            int threads,
-            Mesh mesh,
-            Lane lane,
-            Lease lease,
-            Publisher bridges,
-            BrokerRecordings recordings,
-            Strain strain) {
-        this.strain = strain;
+    Flows(Env env, int threads, Mesh mesh, Lane lane, Lease lease, Publisher bridges, BrokerRecordings recordings) {
         this.env = env;
         this.mesh = mesh;
         this.catalog = mesh.catalog();
@@ -240,12 +230,6 @@ final class Flows {
         }
 
         @Override
-        public void onShed(Flow flow, Address from, long nowNs) {
-            flow.onShed(from, nowNs);
-            strain.onShed(flow);
-        }
-
-        @Override
         public long lingerNs() {
             return lingerNs
                     * Math.min(
@@ -278,7 +262,7 @@ final class Flows {
         private void drop(@Nullable Flow flow, Address from, long nowNs) {
             shed.increment();
             if (flow != null) {
-                onShed(flow, from, nowNs);
+                flow.onShed(from, nowNs);
             }
         }
     }

@@ -45,8 +45,6 @@ final class Forwarder implements Machine {
 
         void onHole(Connection connection, long first, long last);
 
-        void onShed(Flow flow, Address from, long nowNs);
-
         long lingerNs();
     }
 
@@ -84,7 +82,7 @@ final class Forwarder implements Machine {
             gather(nowNs);
         }
         if (flow != null && triage.sheds(flow.patienceNs, nowNs)) {
-            hub.onShed(flow, from, nowNs);
+            flow.onShed(from, nowNs);
         } else if (flow == null || !take(flow, from, datagram, nowNs)) {
             hub.onDatagram(flow, from, datagram.wrap(datagram.array(), length));
         }

@@ -3,7 +3,6 @@ package com.stagecast.relay.media.broker;
 import com.stagecast.relay.core.catalog.Catalog;
 import com.stagecast.relay.core.catalog.Room;
 import com.stagecast.relay.core.fence.FenceMessage;
-import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.mesh.Batches;
 import com.stagecast.relay.core.mesh.Link;
 import com.stagecast.relay.core.mesh.Topic;
@@ -26,7 +25,6 @@ final class Witness {
     private final Airtime airtime;
     private final Holdover holdover;
     private final Microphones microphones;
-    private final Strain strain;
     private final long startedNs;
     private final Long2LongMap lastCaptureByRoom = new Long2LongOpenHashMap();
     private final List<Waiting> waiting = new ArrayList<>();
@@ -36,8 +34,7 @@ final class Witness {
 
     private record Waiting(long version, Runnable answer) {}
 
-    Witness(Env env, Catalog catalog, Airtime airtime, Holdover holdover, Microphones microphones, Strain strain) {
-        this.strain = strain;
+    Witness(Env env, Catalog catalog, Airtime airtime, Holdover holdover, Microphones microphones) {
         this.microphones = microphones;
         this.holdover = holdover;
         this.airtime = airtime;
@@ -102,9 +99,6 @@ final class Witness {
         long lastNs = query.room() == 0 ? lastOfAllNs : lastCaptureByRoom.get(query.room());
         long quietNs = Math.min(env.nowNs() - orStart(lastNs), REMEMBER_NS);
         answers.add(asker, new FenceMessage.Ack(query.room(), query.version(), quietNs, airtime.missedUpTo())::append);
-        if (query.version() == 0 && catalog.hasLevel(Levels.MESSAGES)) {
-            answers.add(asker, strain.report()::append);
-        }
     }
 
     /** The first deadline is the earliest that can be kept: when the frames that are already out expire. A cue may put it later. */

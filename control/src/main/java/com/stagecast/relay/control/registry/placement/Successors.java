@@ -48,9 +48,8 @@ final class Successors {
     }
 
     /**
-     * One that reaches a cell. Prefers, in this order: not draining, on no machine of the other lane, not slow, in no region of its
-     * rooms' other lanes, steady, not the one just deposed, idle but for main rooms, where the last holder was, wholly idle, and
-     * quick. If the last holder was shedding, its rooms may be why, so to be idle then comes before the regions.
+     * One that reaches a cell. Prefers, in this order: not draining, on no machine of the other lane, in no region of its
+     * rooms' other lanes, steady, not the one just deposed, idle but for main rooms, where the last holder was, and wholly idle.
      */
     Optional<Node> of(Slot slot, long steadyNs) {
         Holder last = lastHolders.get(slot.id());
@@ -67,7 +66,6 @@ final class Successors {
 
     private Optional<Node> of(Slot slot, long steadyNs, boolean mayJoinMainRooms) {
         Holder last = lastHolders.get(slot.id());
-        boolean mayOverload = last != null && brokers.hasShedLately(last.node().name());
         return catalog.nodes(Role.BROKER).stream()
                 .filter(node -> node.lane() == slot.lane() && !node.name().equals(slot.broker()))
                 .filter(node -> brokers.steadyNs(node.name()) >= steadyNs && !coverage.isCutOff(node))
@@ -76,23 +74,13 @@ final class Successors {
                         || (last != null && node.name().equals(last.node().name())))
                 .min(Comparator.<Node, Boolean>comparing(node -> node.drainByMs() != 0)
                         .thenComparing(this::sharesMachine)
-                        .thenComparing(node -> brokers.isSlow(node.name()))
-                        .thenComparing(node -> mayOverload && standardSlotsOf(node) > 0)
                         .thenComparingInt(node -> roomsInOneRegion(slot, node))
                         .thenComparing(node -> brokers.steadyNs(node.name()) < STEADY_NS)
                         .thenComparing(node -> node.name().equals(slot.deposed()))
                         .thenComparingLong(this::standardSlotsOf)
                         .thenComparing(node -> last == null
                                 || !node.region().equals(last.node().region()))
-                        .thenComparingLong(this::slotsOf)
-                        .thenComparingInt(node -> brokers.latePercent(node.name())));
-    }
-
-    /** Whether the next broker would have nothing else to do, and is not known to be slow. */
-    boolean hasBetterSpare(Slot slot) {
-        return staying(slot, STEADY_NS)
-                .filter(next -> slotsOf(next) == 0 && !brokers.isSlow(next.name()))
-                .isPresent();
+                        .thenComparingLong(this::slotsOf));
     }
 
     /**

@@ -66,7 +66,6 @@ public final class Warden {
         SILENT("it does not answer the registry's probes"),
         NO_PROMISE("a hand-off is waiting for its answer"),
         REACHES_NO_CELL("no bridge reaches it"),
-        SHEDDING("it is too slow for its rooms' audio, and a spare is free"),
         DRAINED("it is being drained"),
         BETTER_PLACE("another broker is idle, or is in a region apart from its rooms' other lane");
 
@@ -132,8 +131,6 @@ public final class Warden {
                     deposeUnlessNeeded(slot, Reason.SILENT);
                 } else if (leading && reachesNoCell(slot)) {
                     deposeUnlessNeeded(slot, Reason.REACHES_NO_CELL);
-                } else if (leading && isTooSlow(slot)) {
-                    deposeUnlessNeeded(slot, Reason.SHEDDING);
                 }
             } else if (leading
                     && slot.broker().isEmpty()
@@ -275,26 +272,6 @@ public final class Warden {
         return env.nowNs() - tenure(slot).reachedCellsNs >= STEADY_NS
                 && brokers.isAnswering(slot.broker())
                 && successors.of(slot, STEADY_NS).isPresent();
-    }
-
-    /**
-     * A new holder first has to let its speakers in, and no main room is ever shed. If most of the others shed too, the load is why,
-     * and a spare would do no better.
-     */
-    private boolean isTooSlow(Slot slot) {
-        if (!brokers.isShedding(slot.broker()) || slot.isMain() || env.nowNs() - tenure(slot).sinceNs < STEADY_NS) {
-            return false;
-        }
-        List<String> others = catalog.slots().stream()
-                .filter(other -> !other.isMain() && placement.rooms(other) > 0)
-                .map(Slot::broker)
-                .filter(other -> !other.equals(slot.broker()))
-                .distinct()
-                .toList();
-        long keepingUp = others.stream()
-                .filter(other -> brokers.isAnswering(other) && !brokers.isShedding(other))
-                .count();
-        return 2 * keepingUp > others.size() && successors.hasBetterSpare(slot);
     }
 
     /** Planned moves go one at a time, and only while every slot has a broker that answers. */

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Which brokers answer, and which keep up. It asks rather than listens, since a broker that can send but not hear carries nothing. It
+ * Which brokers answer. It asks rather than listens, since a broker that can send but not hear carries nothing. It
  * counts silence only while this member was itself {@linkplain Hearing listening}.
  */
 public final class BrokerWatch {
@@ -24,22 +24,12 @@ public final class BrokerWatch {
     /** A broker that has yet to reach this member may be starting, or dialling it. */
     private static final long FIRST_CONTACT_NS = 2 * Timing.SECOND;
 
-    /** A machine that was slow usually stays so, and shows nothing of that once it is idle. */
-    private static final long SHEDDING_IS_KEPT_NS = 60 * Timing.SECOND;
-
-    /** Brokers have carried their load on machines that stood still for up to half of the time, and none beyond. */
-    private static final int MOST_LATE_PERCENT = 50;
-
-    private static final FenceMessage.Strain NO_STRAIN = new FenceMessage.Strain(false, 0);
-
     public static final FenceMessage PROBE = new FenceMessage.Query(0, 0);
 
     private final Env env;
     private final Mesh mesh;
     private final Map<String, Answers> answers = new HashMap<>();
     private final Map<String, Long> promisedNs = new HashMap<>();
-    private final Map<String, FenceMessage.Strain> strains = new HashMap<>();
-    private final Map<String, Long> shedNs = new HashMap<>();
     private final Writer out = new Writer();
 
     private long probedNs;
@@ -61,30 +51,6 @@ public final class BrokerWatch {
 
     public void onPromise(Link broker) {
         promisedNs.put(broker.node(), env.nowNs());
-    }
-
-    public void onStrain(Link broker, FenceMessage.Strain strain) {
-        strains.put(broker.node(), strain);
-        if (strain.isShedding()) {
-            shedNs.put(broker.node(), env.nowNs());
-        }
-    }
-
-    public boolean isShedding(String broker) {
-        return strains.getOrDefault(broker, NO_STRAIN).isShedding();
-    }
-
-    public boolean hasShedLately(String broker) {
-        return shedNs.containsKey(broker);
-    }
-
-    public int latePercent(String broker) {
-        return strains.getOrDefault(broker, NO_STRAIN).latePercent();
-    }
-
-    /** Whether it is unlikely to keep up with a slot. */
-    public boolean isSlow(String broker) {
-        return hasShedLately(broker) || latePercent(broker) > MOST_LATE_PERCENT;
     }
 
     /** For any room. */
@@ -145,8 +111,6 @@ public final class BrokerWatch {
             mesh.links(Role.BROKER).forEach(link -> link.send(PROBE.write(out)));
             answers.keySet().removeIf(broker -> mesh.catalog().node(broker) == null);
             promisedNs.keySet().retainAll(answers.keySet());
-            strains.keySet().retainAll(answers.keySet());
-            shedNs.values().removeIf(atNs -> now - atNs > SHEDDING_IS_KEPT_NS);
         }
         return probedNs + PROBE_INTERVAL_NS;
     }
