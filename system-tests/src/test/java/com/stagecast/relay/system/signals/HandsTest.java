@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.stagecast.relay.control.ops.Answer;
 import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
-import com.stagecast.relay.control.ops.RoomInfo;
+import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.core.level.Levels;
@@ -212,7 +212,7 @@ class HandsTest {
     }
 
     @Test
-    void belowLevel2TheWritesAreRefusedAndAHandWaitsForTheRaise() {
+    void belowLevel2TheCallsAreRefusedAndAHandWaitsForTheRaise() {
         SimCluster cluster = new SimCluster(Scale.of(2, 3, 50), 1);
         SimNode old = cluster.nodes(Role.VOICE).getLast();
         old.setLevels(new Levels(1, 1));
@@ -225,10 +225,13 @@ class HandsTest {
         raise(0);
         fan(0).act(machine -> machine.react("clap", 1));
         stadium.runFor(4);
-        assertThat(stadium.raised()).isEmpty();
-        for (Write<RoomInfo> write :
-                List.of(new Write.LowerHands(ROOM), new Write.CreateRoom("poll").withReactions(List.of("yes")))) {
-            assertThat(cluster.call(write))
+        for (Request<?> call : List.of(
+                new Read.ListHands(ROOM, "", 1),
+                new Read.ListHandEvents(ROOM, ""),
+                new Read.GetReactions(ROOM),
+                new Write.LowerHands(ROOM),
+                new Write.CreateRoom("poll").withReactions(List.of("yes")))) {
+            assertThat(cluster.call(call))
                     .isInstanceOfSatisfying(
                             Answer.Failed.class,
                             failed -> assertThat(failed.problem()).isEqualTo(Problem.CONFLICT));

@@ -160,7 +160,10 @@ public final class Reads {
                                 r.cursor(),
                                 doneAndPaid::accept)
                         .start();
-            case Read.GetReactions r -> done.accept(state.signals().reactionsOf(room(r.room())));
+            case Read.GetReactions r -> {
+                state.messages().requireLevel();
+                done.accept(state.signals().reactionsOf(room(r.room())));
+            }
             case Read.ListHands r ->
                 hands(r.room(), survey.until(latestNs, share)).list(r.after(), r.limit(), doneAndPaid::accept);
             case Read.ListHandEvents r ->

@@ -165,8 +165,9 @@ public final class EventLog {
         }
         byId.put(event.id(), event);
         if (byId.size() > KEPT) {
-            forgottenId = byId.firstKey();
-            lastReactions.remove(byId.remove(forgottenId).roomId(), forgottenId);
+            Event oldest = byId.pollFirstEntry().getValue();
+            forgottenId = oldest.id();
+            lastReactions.remove(oldest.roomId(), forgottenId);
         }
     }
 
