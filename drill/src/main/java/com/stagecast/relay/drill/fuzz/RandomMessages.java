@@ -40,8 +40,9 @@ public final class RandomMessages {
     /** Loss is judged where the schedule has a limit on gaps. Otherwise it need only be reported. */
     public static String addTo(String toml, long seed) {
         Dice dice = new Dice(seed * 31 + 11);
+        double calmS = toml.contains("[[faults]]") ? CALM_END_S : 0;
         String longer = RUN_S.matcher(toml)
-                .replaceFirst(found -> "run_s = " + text(Double.parseDouble(found.group(1)) + CALM_END_S));
+                .replaceFirst(found -> "run_s = " + text(Double.parseDouble(found.group(1)) + calmS));
         for (String room : new String[] {"match", "side", "brief"}) {
             longer = longer.replace("id = \"" + room + "\"\n", "id = \"" + room + "\"\n" + keys(dice));
         }

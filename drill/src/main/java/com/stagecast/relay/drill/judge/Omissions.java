@@ -50,7 +50,7 @@ final class Omissions {
             List<Sent> accepted =
                     log.values().stream().filter(sent -> !sent.refused()).toList();
             judgeStream(accepted, runs);
-            // A speaker's message has its number before a broker refuses it for the loss of the floor.
+            // A speaker's message has its number before it is refused for the loss of the floor.
             account(author.term()).most += log.values().stream()
                     .filter(sent -> sent.refused() && !author.isBackend() && !staysOnAir(sent, sent.answeredNs()))
                     .count();

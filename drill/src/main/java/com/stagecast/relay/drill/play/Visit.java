@@ -191,7 +191,7 @@ final class Visit implements ListenerEvents {
                 ear.onConcealed(phone.playout.concealedNs() - concealedNs, nowNs);
             }
             ear.onFrame(bare, nowNs, phone.app.heldNs().getAsLong());
-            if (phone.messages != null && bare.payload().length != Stamp.DTX_BYTES) {
+            if (phone.messages != null && place.client == Client.SDK && bare.payload().length != Stamp.DTX_BYTES) {
                 phone.messages.onFrame(frame, ear.lastCaptureNs(), nowNs);
             }
         }
@@ -199,7 +199,7 @@ final class Visit implements ListenerEvents {
 
     @Override
     public boolean wantsMessages() {
-        return place.client == Client.SDK && room.group().messages().isUsed();
+        return place.client != Client.WHEP && room.group().messages().isUsed();
     }
 
     @Override

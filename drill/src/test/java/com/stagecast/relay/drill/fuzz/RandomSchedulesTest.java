@@ -56,11 +56,19 @@ class RandomSchedulesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, false", "2, false", "3, false", "4, false", "5, false", "1, true", "2, true", "3, true"})
+    @CsvSource({
+        "1, false, false",
+        "2, false, false",
+        "3, false, true",
+        "4, false, true",
+        "1, true, false",
+        "2, true, true"
+    })
     @Slow
-    void messagesReactionsAndHandsKeepTheirPromises(long seed, boolean harsh) {
-        SeedRun run = SeedRun.run(Scenario.parse(
-                RandomMessages.addTo(RandomScenario.usual(seed, harsh).toToml(), seed)));
+    void messagesReactionsAndHandsKeepTheirPromises(long seed, boolean harsh, boolean browsers) {
+        String toml = RandomScenario.usual(seed, harsh).toToml();
+        SeedRun run = SeedRun.run(
+                Scenario.parse(RandomMessages.addTo(browsers ? RandomScenario.withBrowsers(toml) : toml, seed)));
 
         assertHeld(run);
         assertThat(run.values()).containsKey(Key.MESSAGE_LATENCY_P99_MS);

@@ -2,6 +2,7 @@ package com.stagecast.relay.host.http;
 
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
@@ -52,13 +53,21 @@ public final class Routes {
         return this;
     }
 
-    /** The handler for a WebSocket at this path, for a connection that needs no upgrade, as in a simulation. */
-    public ChannelHandler openWebSocket(String path, InetSocketAddress remote) {
+    /** The handler for a WebSocket at this path and query, for a connection that needs no upgrade, as in a simulation. */
+    public ChannelHandler openWebSocket(String target, InetSocketAddress remote) {
+        QueryStringDecoder parts = new QueryStringDecoder(target);
+        String path = parts.rawPath();
         for (Match match : match(path)) {
             if (match.target() instanceof Upgrade upgrade) {
                 return upgrade.opener()
                         .apply(new Request(
-                                "GET", path, match.params(), Map.of(), EmptyHttpHeaders.INSTANCE, new byte[0], remote));
+                                "GET",
+                                path,
+                                match.params(),
+                                parts.parameters(),
+                                EmptyHttpHeaders.INSTANCE,
+                                new byte[0],
+                                remote));
             }
         }
         throw new IllegalArgumentException(path + " serves no WebSockets");

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One sender's messages at a listener. It lets each out once and in order, and knows which are missing and when to give them up. */
-final class SenderInbox {
+public final class SenderInbox {
     /** Far more than the limits on senders let be live at once. */
     private static final int MOST_HELD = 512;
 
@@ -45,8 +45,7 @@ final class SenderInbox {
     private record Held(RoomMessage message, long arrivedNs) {}
 
     /** Null until a manifest has come. */
-    @Nullable
-    MessageSender sender() {
+    public @Nullable MessageSender sender() {
         return manifest == null ? null : manifest.sender();
     }
 
@@ -55,12 +54,12 @@ final class SenderInbox {
     }
 
     /** When {@link #poll} will next give something up. */
-    long dueNs() {
+    public long dueNs() {
         return dueNs;
     }
 
     /** @param isFromBefore whether it was surely sent before the listener began to join */
-    void onMessage(RoomMessage message, boolean isFromBefore, long nowNs) {
+    public void onMessage(RoomMessage message, boolean isFromBefore, long nowNs) {
         long number = message.number();
         owedFrom = isFromBefore ? Math.max(owedFrom, number + 1) : owedFrom;
         if (number >= next && !held.containsKey(number) && held.size() < MOST_HELD) {
@@ -74,7 +73,7 @@ final class SenderInbox {
      * @param isSure false if that number may well be from before the listener joined
      * @param isAhead whether it may name messages that the server has yet to send
      */
-    void onManifest(Manifest newer, long start, boolean isSure, boolean isAhead, long nowNs) {
+    public void onManifest(Manifest newer, long start, boolean isSure, boolean isAhead, long nowNs) {
         if (manifest == null) {
             owedFrom = Math.max(owedFrom, start);
             doubtfulUpTo = isSure ? 0 : newer.last();
@@ -87,7 +86,7 @@ final class SenderInbox {
     }
 
     /** Messages up to this number have ended their life so soon that they must be from before the listener joined. */
-    void onExpiredSoonAfterJoin(long upTo) {
+    public void onExpiredSoonAfterJoin(long upTo) {
         owedFrom = Math.max(owedFrom, Math.min(upTo, doubtfulUpTo) + 1);
     }
 
@@ -101,8 +100,7 @@ final class SenderInbox {
      *
      * @param playedGrant the floor's grant of the last frame, which fences speakers from before
      */
-    @Nullable
-    RoomMessage poll(long playedGrant, long nowNs) {
+    public @Nullable RoomMessage poll(long playedGrant, long nowNs) {
         Manifest known = manifest;
         dueNs = Long.MAX_VALUE;
         while (known != null && next <= last) {
@@ -125,15 +123,19 @@ final class SenderInbox {
         return null;
     }
 
-    long takeMissed() {
+    /** Whether, after a {@link #poll} that gave nothing, the next message is here and lacks only a fresh manifest. */
+    public boolean awaitsVouching() {
+        return held.containsKey(next);
+    }
+
+    public long takeMissed() {
         long count = missed;
         missed = 0;
         return count;
     }
 
     /** What its servers say that they have and it lacks, or null. */
-    @Nullable
-    Wanted wanted(long nowNs) {
+    public @Nullable Wanted wanted(long nowNs) {
         Manifest known = manifest;
         if (known == null || next > last || nowNs - manifestNs >= LISTED_FOR_NS) {
             return null;

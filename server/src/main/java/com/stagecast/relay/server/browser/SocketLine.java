@@ -44,6 +44,7 @@ final class SocketLine {
     private final WebListener.Setting setting;
     private final Events events;
     private final Channel channel;
+    private final List<JsonNode> undated = new ArrayList<>();
     private long localMinusServerNs = Long.MIN_VALUE / 4;
     private int statuses;
     private int asksEvery = 1;
@@ -53,6 +54,9 @@ final class SocketLine {
         void onAudio(SocketLine from, ByteBuffer message);
 
         void onText(SocketLine from, JsonNode message);
+
+        /** A message or a manifest, once the server's clock is known. */
+        default void onItem(SocketLine from, JsonNode item) {}
 
         void onEnded(SocketLine from, Cause cause, long retryNs);
     }
@@ -141,6 +145,15 @@ final class SocketLine {
                     ask();
                 }
                 events.onText(this, message);
+                undated.forEach(item -> events.onItem(this, item));
+                undated.clear();
+            }
+            case "message", "manifest" -> {
+                if (statuses == 0) {
+                    undated.add(message);
+                } else {
+                    events.onItem(this, message);
+                }
             }
             case "answer" -> {
                 asksEvery = PLAYER_ASKS_EVERY;

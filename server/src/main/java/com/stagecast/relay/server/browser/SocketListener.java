@@ -54,7 +54,8 @@ public final class SocketListener extends WebListener implements SocketLine.Even
 
     @Override
     void dial(Node called) {
-        joining = new SocketLine(env, setting, setting.stack().urlOf(called), "/v1/listen", token, this);
+        joining =
+                new SocketLine(env, setting, setting.stack().urlOf(called), "/v1/listen" + inbox.query(), token, this);
     }
 
     @Override
@@ -63,7 +64,8 @@ public final class SocketListener extends WebListener implements SocketLine.Even
         dueNs = Math.min(dueNs, Math.min(watch(dialled, 2 * SILENT_NS), watch(standby, 3 * SILENT_NS)));
         if (nowNs >= standbyAtNs && named != null) {
             standbyAtNs = NEVER;
-            dialled = new SocketLine(env, setting, URI.create(named.url()), "/v1/standby", named.ticket(), this);
+            dialled = new SocketLine(
+                    env, setting, URI.create(named.url()), "/v1/standby" + inbox.query(), named.ticket(), this);
             dueNs = Math.min(dueNs, nowNs + SILENT_NS);
         }
         return Math.min(Math.min(dueNs, watchAudio(nowNs)), standbyAtNs);
@@ -101,6 +103,11 @@ public final class SocketListener extends WebListener implements SocketLine.Even
     }
 
     @Override
+    public void onItem(SocketLine from, JsonNode item) {
+        inbox.onItem(from, item);
+    }
+
+    @Override
     public void onEnded(SocketLine from, Cause cause, long retryNs) {
         if (from == joining) {
             joining = null;
@@ -134,6 +141,9 @@ public final class SocketListener extends WebListener implements SocketLine.Even
             dialled = null;
             hadStandby = true;
             failures = 0;
+        }
+        if (from == server) {
+            inbox.onStatus(status);
         }
         String name = status.path("server").asText();
         if (from == server && !name.equals(serverName)) {

@@ -33,6 +33,7 @@ public abstract sealed class WebListener implements Machine permits SocketListen
     final Setting setting;
     final String token;
     final ListenerEvents events;
+    final WebInbox inbox;
     boolean left;
 
     private long dialAtNs;
@@ -56,6 +57,7 @@ public abstract sealed class WebListener implements Machine permits SocketListen
         this.setting = setting;
         this.token = token;
         this.events = events;
+        inbox = new WebInbox(env, events);
         dialAtNs = env.nowNs();
     }
 
@@ -72,7 +74,7 @@ public abstract sealed class WebListener implements Machine permits SocketListen
             dialAtNs = Long.MAX_VALUE;
             dial(setting.balancer().get());
         }
-        long dueNs = left ? Long.MAX_VALUE : tend(env.nowNs());
+        long dueNs = left ? Long.MAX_VALUE : Math.min(tend(env.nowNs()), inbox.onTick());
         return left ? dueNs : Math.min(dueNs, dialAtNs);
     }
 

@@ -37,10 +37,12 @@ final class WebRtcLink implements Machine, SocketLine.Events {
     private final WebListener.Setting setting;
     private final URI url;
     private final String credential;
+    private final WebInbox inbox;
     private final Events events;
     private final long id;
     private final long openAtNs;
     private @Nullable SocketLine line;
+    private @Nullable MessageStandby standby;
     private @Nullable WhepPlayer player;
     private @Nullable JsonNode status;
     private State state = State.DIALLING;
@@ -83,7 +85,8 @@ final class WebRtcLink implements Machine, SocketLine.Events {
         void onLost(WebRtcLink link, Cause cause, long retryNs, @Nullable URI elsewhere);
     }
 
-    WebRtcLink(PeerPort port, WebListener.Setting setting, URI url, String credential, Events events) {
+    WebRtcLink(PeerPort port, WebListener.Setting setting, URI url, String credential, WebInbox inbox, Events events) {
+        this.inbox = inbox;
         this.port = port;
         this.setting = setting;
         this.url = url;
@@ -117,6 +120,9 @@ final class WebRtcLink implements Machine, SocketLine.Events {
             if (line != null) {
                 line.close(goodbye);
             }
+            if (standby != null) {
+                standby.close(goodbye);
+            }
             if (player != null) {
                 player.close(goodbye);
             }
@@ -140,7 +146,7 @@ final class WebRtcLink implements Machine, SocketLine.Events {
             String greeting =
                     credential + "\n" + WhepPlayer.offer(setting.stack().identity(), id) + WhepPlayer.TAKES_RED
                             + WhepPlayer.TAKES_BEACONS;
-            line = new SocketLine(env, setting, url, "/v1/play", greeting, this);
+            line = new SocketLine(env, setting, url, "/v1/play" + inbox.query(), greeting, this);
         }
         comeUpIfReady();
         long dueNs = Math.min(watchLine(line), watchPeer());
@@ -160,12 +166,17 @@ final class WebRtcLink implements Machine, SocketLine.Events {
             case "answer" -> {
                 datagramNs = env.nowNs();
                 connectByNs = env.nowNs() + CONNECT_NS;
+                standby =
+                        new MessageStandby(env, setting, message.path("session").asText(), inbox);
                 String answer = message.path("sdp").asText();
                 player = RtpFrames.play(env, setting, id, answer, this::onFrame, to -> events.onTakenOver(this, to));
             }
             case "receipt" -> events.onReceipt(message.path("receipt").asText());
             case "status" -> {
                 status = message;
+                if (standby != null) {
+                    standby.onServersStatus(message);
+                }
                 rtpOffset = message.has("rtpOffset")
                         ? OptionalInt.of(message.path("rtpOffset").asInt())
                         : rtpOffset;
@@ -180,8 +191,16 @@ final class WebRtcLink implements Machine, SocketLine.Events {
     }
 
     @Override
+    public void onItem(SocketLine from, JsonNode item) {
+        inbox.onItem(from, item);
+    }
+
+    @Override
     public void onEnded(SocketLine from, Cause cause, long retryNs) {
         lineHasEnded = true;
+        if (standby != null) {
+            standby.take();
+        }
         endedNs = env.nowNs();
         if (plays()
                 && cause == Cause.SERVER_LOST

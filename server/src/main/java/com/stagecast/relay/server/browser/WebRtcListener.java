@@ -106,6 +106,7 @@ public final class WebRtcListener extends WebListener implements WebRtcLink.Even
         if (link != current) {
             return;
         }
+        inbox.onStatus(status);
         boolean lacksStandby = !status.path("standby").asBoolean();
         boolean waitedInVain = lacksStandby && env.nowNs() >= standbyDueNs;
         if (waitedInVain || !lacksStandby) {
@@ -189,7 +190,7 @@ public final class WebRtcListener extends WebListener implements WebRtcLink.Even
     }
 
     private void dial(URI server) {
-        next = new WebRtcLink(ports.get(), setting, server, credential, this);
+        next = new WebRtcLink(ports.get(), setting, server, credential, inbox, this);
     }
 
     private void changeOver() {

@@ -105,7 +105,7 @@ final class SimEdge {
             if (own.isOpen()) {
                 http.spend(DATAGRAMS_TO_ACCEPT * datagramCostNs);
                 hub.post(() -> hub.spend(DATAGRAMS_TO_SEAT * datagramCostNs));
-                ChannelHandler handler = (ChannelHandler) webSockets.open(path, from.toSocketAddress());
+                ChannelHandler handler = (ChannelHandler) webSockets.openTarget(path, from.toSocketAddress());
                 own.pipeline().addLast(new WebSocket13FrameEncoder(false), handler);
                 onOpen.run();
             }

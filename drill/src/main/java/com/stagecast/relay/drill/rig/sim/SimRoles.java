@@ -27,6 +27,7 @@ import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.env.Machine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
 /** Makes and calls the machines of a simulated node, whether a {@link SimNode} or a {@link GuestBuild} runs them. */
@@ -55,7 +56,17 @@ final class SimRoles {
                     _ -> port,
                     Ledger.Store.NONE,
                     context.env().counters());
-            return (path, from) -> edge.routes().openWebSocket(path, from);
+            return new Build.WebSockets() {
+                @Override
+                public Object open(String path, InetSocketAddress from) {
+                    return openTarget(path, from);
+                }
+
+                @Override
+                public Object openTarget(String target, InetSocketAddress from) {
+                    return edge.routes().openWebSocket(target, from);
+                }
+            };
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

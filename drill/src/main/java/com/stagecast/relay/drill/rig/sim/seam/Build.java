@@ -2,6 +2,7 @@ package com.stagecast.relay.drill.rig.sim.seam;
 
 import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -66,6 +67,11 @@ public interface Build {
     interface WebSockets {
         /** Returns Netty's handler for a new one. */
         Object open(String path, InetSocketAddress from);
+
+        /** The same for a path with a query. A build that knows no query ignores it. */
+        default Object openTarget(String target, InetSocketAddress from) {
+            return open(URI.create(target).getPath(), from);
+        }
     }
 
     /** The body is the API's JSON. */
