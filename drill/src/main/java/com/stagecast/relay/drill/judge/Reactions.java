@@ -49,20 +49,19 @@ final class Reactions {
             if (least > 0 && evidence.programme.faultyNs(byNs, seen.atNs()) == 0) {
                 String what = describe(seen, name, least);
                 evidence.tally.measure(Key.DELIVERED_REACTIONS, Math.min(1, seen.value() / least), seen.atNs(), what);
-                if (seen.value() < least && !mayHaveLostSome(seen.atNs())) {
+                if (seen.value() < least && reactions.firstMoveNs > seen.atNs() && !lostVoiceServer(seen.atNs())) {
                     evidence.tally.count(Key.WRONG_TOTALS, seen.atNs(), what + ", though no voice server had failed");
                 }
             }
         }
     }
 
-    /** A voice server takes its last counts with it, and a listener who leaves one may drop what is unanswered. */
-    private boolean mayHaveLostSome(long byNs) {
-        return evidence.tally.moves.values().stream().anyMatch(move -> move.atNs() <= byNs)
-                || evidence.incidents.stream()
-                        .filter(incident -> incident.startNs() <= byNs)
-                        .anyMatch(incident -> !incident.failedCells().isEmpty()
-                                || incident.victims().stream().anyMatch(node -> node.contains("-voice-")));
+    /** A voice server takes its last counts with it. */
+    private boolean lostVoiceServer(long byNs) {
+        return evidence.incidents.stream()
+                .filter(incident -> incident.startNs() <= byNs)
+                .anyMatch(incident -> !incident.failedCells().isEmpty()
+                        || incident.victims().stream().anyMatch(node -> node.contains("-voice-")));
     }
 
     private static String describe(Finding seen, String name, long sent) {

@@ -72,6 +72,10 @@ final class Fan {
         reactions.onTotals(totals, crew.stage.nowNs());
     }
 
+    void onMoved() {
+        reactions.onMoved(crew.stage.nowNs());
+    }
+
     void onHandLowered() {
         endHand(End.TOLD);
     }

@@ -245,6 +245,9 @@ final class Visit implements ListenerEvents {
             if (seating != null && !seating.server().equals(now.server()) && !troubled) {
                 tally.moved(ear.who(), nowNs, false);
             }
+            if (seating != null && !seating.server().equals(now.server())) {
+                withFan(Fan::onMoved);
+            }
             ear.onSeated(now.server(), now.cell(), nowNs);
             if (phone != null && phone.messages != null) {
                 phone.messages.onSeated(now.cell());

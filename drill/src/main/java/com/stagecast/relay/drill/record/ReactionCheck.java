@@ -36,6 +36,10 @@ public final class ReactionCheck {
         recent.add(new Reaction(name, count, nowNs));
     }
 
+    public void onMoved(long nowNs) {
+        byName.forEach(each -> each.firstMoveNs = Math.min(each.firstMoveNs, nowNs));
+    }
+
     public void onTotals(Map<String, Long> now, long nowNs) {
         long unknown = 0;
         for (long total : now.values()) {

@@ -17,6 +17,9 @@ public final class ReactionTally {
     /** The lowest total with which a listener's stay ended. */
     public final SortedMap<Long, Finding> lowestAtEnd = new TreeMap<>();
 
+    /** When a listener first changed servers, which may cost or hold up what it has just sent. */
+    public long firstMoveNs = Long.MAX_VALUE;
+
     private transient long highestSoFar;
 
     public static long tickAt(long timeNs) {
@@ -38,6 +41,7 @@ public final class ReactionTally {
     }
 
     void add(ReactionTally other) {
+        firstMoveNs = Math.min(firstMoveNs, other.firstMoveNs);
         other.sent.forEach((tick, count) -> sent.merge(tick, count, Long::sum));
         other.unsure.forEach((tick, count) -> unsure.merge(tick, count, Long::sum));
         other.highest.forEach((tick, seen) -> highest.merge(tick, seen, (a, b) -> a.value() >= b.value() ? a : b));

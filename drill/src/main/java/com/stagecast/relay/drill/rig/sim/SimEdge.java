@@ -105,7 +105,13 @@ final class SimEdge {
             if (own.isOpen()) {
                 http.spend(DATAGRAMS_TO_ACCEPT * datagramCostNs);
                 hub.post(() -> hub.spend(DATAGRAMS_TO_SEAT * datagramCostNs));
-                ChannelHandler handler = (ChannelHandler) webSockets.openTarget(path, from.toSocketAddress());
+                ChannelHandler handler;
+                try {
+                    handler = (ChannelHandler) webSockets.openTarget(path, from.toSocketAddress());
+                } catch (IllegalArgumentException refused) { // as an earlier build answers 404 to a new path
+                    own.close();
+                    return;
+                }
                 own.pipeline().addLast(new WebSocket13FrameEncoder(false), handler);
                 onOpen.run();
             }
