@@ -61,6 +61,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A base says when its source began](decisions/bases-carry-their-birth.md)
 - [Barriers and calls wait in queues](decisions/barrier-queues.md)
 - [The registry refuses overload in one line](decisions/registry-overload.md)
+- [A backend's messages go through the registry's log](decisions/a-backends-messages.md)
 - [A recount goes to its asker, at its asker's pace](decisions/recounts.md)
 - [Nobody is judged silent by a node that is not listening](decisions/not-listening.md)
 - [A member's work grows with hand-offs, and not with the cluster](decisions/registry-traffic.md)

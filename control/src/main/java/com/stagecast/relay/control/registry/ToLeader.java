@@ -29,6 +29,8 @@ import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.protocol.wire.Tagged;
 import com.stagecast.relay.protocol.wire.Timing;
 import com.stagecast.relay.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A call's way from the member that took it into the leader's log, and back if the leader has no time for it. */
@@ -41,6 +43,9 @@ final class ToLeader implements Calls.Leader {
 
     private static final long LONGEST_GATHER_NS = 5 * Timing.MS;
     private static final long REFUSE_EVERY_NS = 20 * Timing.MS;
+
+    /** Each entry costs every member a sync that a hand-off may wait behind, so a stream of messages shares a few. A lone one goes at once. */
+    private static final long LOG_MESSAGES_EVERY_NS = 25 * Timing.MS;
 
     /** Behind its topic and its kind. */
     private static final int LONGEST_OFFER_BYTES = Datagram.MAX_MESSAGE_BYTES - 2;
@@ -62,6 +67,8 @@ final class ToLeader implements Calls.Leader {
     private final Batches offers = new Batches(Topic.PROPOSAL);
     private final Batches refusals = new Batches(Topic.PROPOSAL);
     private final Writer offer = new Writer();
+    private final List<Command.Call> messages = new ArrayList<>();
+    private long logMessagesAtNs;
     private long offerAtNs;
     private long refuseAtNs;
     private String leader = "";
@@ -117,10 +124,16 @@ final class ToLeader implements Calls.Leader {
         leader = name;
         leading = isSelf;
         turnstile.reset();
+        messages.clear();
         admissions.onNewLeader();
     }
 
     long onTick(long nowNs, int openCalls) {
+        if (!messages.isEmpty() && nowNs >= logMessagesAtNs) {
+            logMessagesAtNs = nowNs + LOG_MESSAGES_EVERY_NS;
+            messages.forEach(call -> begin(call, Turnstile.UNJUDGED));
+            messages.clear();
+        }
         if (!offers.isEmpty() && nowNs >= offerAtNs) {
             offerAtNs = nowNs + Math.min(longestGatherNs(), openCalls * GATHER_NS_PER_OPEN_CALL);
             offers.flush();
@@ -130,7 +143,10 @@ final class ToLeader implements Calls.Leader {
             refusals.flush();
         }
         return Math.min(
-                offers.isEmpty() ? Long.MAX_VALUE : offerAtNs, refusals.isEmpty() ? Long.MAX_VALUE : refuseAtNs);
+                Math.min(
+                        offers.isEmpty() ? Long.MAX_VALUE : offerAtNs,
+                        refusals.isEmpty() ? Long.MAX_VALUE : refuseAtNs),
+                messages.isEmpty() ? Long.MAX_VALUE : logMessagesAtNs);
     }
 
     void onMark(long nonce) {
@@ -237,7 +253,8 @@ final class ToLeader implements Calls.Leader {
             switch (in.choice(Kind.values())) {
                 case OFFER -> onOffer(from, Command.read(in), in.varint());
                 case PART_OF_OFFER -> {
-                    if (longOffers.join(LongOffers.Part.read(in)) instanceof Reader whole) {
+                    Reader whole = longOffers.join(LongOffers.Part.read(in));
+                    if (whole != null) {
                         onOffer(from, Command.read(whole), whole.varint());
                     }
                 }
@@ -271,7 +288,7 @@ final class ToLeader implements Calls.Leader {
         if (command instanceof Command.Call call && call.write() instanceof Write.SendMessage message) {
             try {
                 messageLimits.admit(call.requestId(), message);
-                begin(call, judgedAtVersion);
+                messages.add(call);
             } catch (RefusedException e) {
                 refuse.accept(call.nonce(), e.toAnswer());
             }

@@ -141,7 +141,7 @@ public sealed interface Note {
         return out.u8(12).bytes(writeAudio(new Writer(), frame, capturedAtUs).toBytes());
     }
 
-    /** @param capturedAtUs 0 for none */
+    /** The capture time is 0 if it has none. */
     static Writer writeMessage(Writer out, RoomMessage message, long sentAtUs, long capturedAtUs) {
         Writer note = message.sender()
                 .write(new Writer())

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader begins a write only while those before it are getting through the log and out to the cells. Main rooms and changes
@@ -75,10 +76,14 @@ public final class Admissions {
     static boolean hasPriority(Catalog catalog, Write<?> write) {
         return switch (write) {
             case Write.CreateRoom create -> create.tier() == Tier.MAIN;
-            case Write.OfRoom ofRoom -> catalog.room(ofRoom.room()) instanceof Room room && room.isMain();
-            case Write.SendMessage message -> catalog.room(message.room()) instanceof Room room && room.isMain();
+            case Write.OfRoom ofRoom -> isMain(catalog.room(ofRoom.room()));
+            case Write.SendMessage message -> isMain(catalog.room(message.room()));
             default -> true;
         };
+    }
+
+    private static boolean isMain(@Nullable Room room) {
+        return room != null && room.isMain();
     }
 
     /**

@@ -90,12 +90,19 @@ public final class MessageFeed {
                 applied.clear();
                 live.clear(); // they may be of a series that a restore has ended
             }
-            case Slot slot when brokers.get(slot.broker()) instanceof Broker broker -> broker.session = 0;
+            case Slot slot -> {
+                Broker broker = brokers.get(slot.broker());
+                if (broker != null) {
+                    broker.session = 0;
+                }
+            }
             case Room room
-            when change.before() instanceof Room before
-                    && !before.slots().equals(room.slots())
-                    && messages.of(room.id()) != null ->
-                brokers.values().forEach(broker -> broker.unvisited.add(room.id()));
+            when messages.of(room.id()) != null -> {
+                Room before = change.before();
+                if (before != null && !before.slots().equals(room.slots())) {
+                    brokers.values().forEach(broker -> broker.unvisited.add(room.id()));
+                }
+            }
             default -> {}
         }
     }
@@ -132,7 +139,8 @@ public final class MessageFeed {
             return;
         }
         slotsOf(room).map(Slot::broker).distinct().forEach(name -> {
-            if (mesh.link(name, Role.BROKER) instanceof Link link) {
+            Link link = mesh.link(name, Role.BROKER);
+            if (link != null) {
                 add(link, new Handover.Copy(room.id(), series.id(), each.message));
                 check(link, room.id(), nowNs);
             }
