@@ -83,7 +83,7 @@ public final class StagecastClient {
         if !stagecast_react(handle.client, name, count) { throw StagecastError.last }
     }
 
-    /// The hand is down while the client is suspended, and after a change of room.
+    /// Call it once the client listens. The hand goes down with a change of room, and `handLowered` follows a suspension.
     public func setHand(raised: Bool) {
         isHandRaised = raised
         stagecast_set_hand(handle.client, raised)
@@ -119,7 +119,7 @@ public final class StagecastClient {
     private func join(with token: String) {
         fetch = nil
         if !stagecast_join(handle.client, token, resumption) { fail(StagecastError.last) }
-        if isHandRaised { stagecast_set_hand(handle.client, true) }
+        if isHandRaised { take(.handLowered) } // the backend may have lowered it meanwhile, so it is not raised again
         resumption = "" // the library keeps a newer one
     }
 

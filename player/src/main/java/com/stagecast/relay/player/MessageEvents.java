@@ -33,6 +33,6 @@ public interface MessageEvents {
     /** The room's running total of each reaction, after the chosen delay, since a cheer would give a goal away. */
     default void onReactions(Map<String, Long> totals) {}
 
-    /** The backend has lowered this listener's hand, or it has had no seat for a minute. */
+    /** The backend has lowered this listener's hand, or it has gone with its seat, as in a suspension. */
     default void onHandLowered() {}
 }

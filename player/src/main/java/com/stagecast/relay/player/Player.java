@@ -55,7 +55,7 @@ public final class Player implements AutoCloseable {
     private String playedToken = "";
 
     private TokenAge tokenAge = new TokenAge();
-    private boolean isHandUp;
+    private Hand hand = Hand.DOWN;
     private @Nullable DeviceThread device;
     private @Nullable Listener listener;
 
@@ -64,6 +64,13 @@ public final class Player implements AutoCloseable {
 
     /** Rises whenever unplayed sound is dropped, which voids the events that went with it. */
     private final AtomicInteger drops = new AtomicInteger();
+
+    private enum Hand {
+        DOWN,
+        UP,
+        /** It went with a seat. It is not raised again, since the backend may have lowered it meanwhile. */
+        LOST
+    }
 
     private Player(
             String url, TokenSource tokens, ListenerOptions options, AudioOutput.Opener output, PlayerEvents events) {
@@ -121,17 +128,17 @@ public final class Player implements AutoCloseable {
         control.post(() -> ifJoined(joined -> joined.react(name, count)));
     }
 
-    /** The hand stays up until {@link #lowerHand}, {@code onHandLowered} or a change of room. It is down while the player is suspended. */
+    /** The hand stays up until {@link #lowerHand}, a change of room or {@code onHandLowered}, which also follows a suspension. */
     public void raiseHand() {
         control.post(() -> {
-            isHandUp = true;
+            hand = Hand.UP;
             ifJoined(Listener::raiseHand);
         });
     }
 
     public void lowerHand() {
         control.post(() -> {
-            isHandUp = false;
+            hand = Hand.DOWN;
             ifJoined(Listener::lowerHand);
         });
     }
@@ -142,7 +149,7 @@ public final class Player implements AutoCloseable {
             tokens = itsTokens;
             token = "";
             playedToken = "";
-            isHandUp = false;
+            hand = Hand.DOWN;
             tokenAge = new TokenAge();
             if (device != null) {
                 join();
@@ -201,8 +208,11 @@ public final class Player implements AutoCloseable {
         } else {
             listener.changeRoom(token, next);
         }
-        if (isHandUp) {
+        if (hand == Hand.UP) {
             listener.raiseHand();
+        } else if (hand == Hand.LOST) {
+            hand = Hand.DOWN;
+            Control.guarded(events::onHandLowered);
         }
         Control.guarded(() -> events.onState(ListenerState.JOINING, Cause.NONE));
     }
@@ -313,6 +323,7 @@ public final class Player implements AutoCloseable {
     private void leave() {
         stay = null;
         if (listener != null) {
+            hand = hand == Hand.UP ? Hand.LOST : hand;
             listener.close();
             save();
             listener = null;
@@ -449,7 +460,7 @@ public final class Player implements AutoCloseable {
         @Override
         public void onHandLowered() {
             tell(() -> {
-                isHandUp = false;
+                hand = Hand.DOWN;
                 events.onHandLowered();
             });
         }

@@ -151,6 +151,20 @@ class PlayerEndToEndTest {
     }
 
     @Test
+    void aHandThatWentDownInASuspensionIsNotRaisedAgain() throws Exception {
+        operator.run("room", "create", "questions");
+        Phone fan = new Phone(token("questions", "asker", Access.LISTENER));
+        fan.player.raiseHand();
+        await(() -> operator.run("room", "hands", "questions").contains("asker"));
+
+        fan.player.suspend();
+        fan.player.resume();
+
+        await(() -> fan.handsLowered.get() == 1);
+        await(() -> !operator.run("room", "hands", "questions").contains("asker"));
+    }
+
+    @Test
     void listenPrintsTheLinesThatSpeakSends() throws Exception {
         operator.run("room", "create", "lines");
         operator.run("floor", "grant", "lines", "caster");
@@ -670,6 +684,7 @@ class PlayerEndToEndTest {
         final List<String> names = new CopyOnWriteArrayList<>();
         final List<Cause> causes = new CopyOnWriteArrayList<>();
         final Map<String, Long> messages = new ConcurrentHashMap<>();
+        final AtomicInteger handsLowered = new AtomicInteger();
         final AtomicInteger devicesOpen = new AtomicInteger();
         volatile List<String> talking = List.of();
         volatile ListenerState state = ListenerState.JOINING;
@@ -704,6 +719,11 @@ class PlayerEndToEndTest {
         @Override
         public void onSpeakerNamed(String participant) {
             names.add(participant);
+        }
+
+        @Override
+        public void onHandLowered() {
+            handsLowered.incrementAndGet();
         }
 
         @Override
