@@ -30,7 +30,16 @@ import java.util.stream.Stream;
 public final class Merger {
     /** The limits of time. Order, fencing and records are not among them, since no stall excuses those. */
     private static final List<Key> TIMED = List.of(
-            Key.GAP_MS, Key.LATENCY_P99_MS, Key.DELIVERED, Key.DELIVERED_WORST_LISTENER, Key.REJOIN_S, Key.PLAYED_LATE);
+            Key.GAP_MS,
+            Key.LATENCY_P99_MS,
+            Key.DELIVERED,
+            Key.DELIVERED_WORST_LISTENER,
+            Key.REJOIN_S,
+            Key.PLAYED_LATE,
+            Key.MESSAGES_MISSED,
+            Key.MESSAGE_LATENCY_P99_MS,
+            Key.CAPTION_ERROR_MS,
+            Key.RETAINED_WAIT_MS);
 
     /** Of a file that holds one host's files. */
     public static final String ARCHIVE_SUFFIX = ".zip";

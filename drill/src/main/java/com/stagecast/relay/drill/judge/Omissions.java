@@ -132,6 +132,7 @@ final class Omissions {
         boolean wasOwed = byNs <= stay.toNs()
                 && evidence.programme.faultyNs(stay.startedNs(), byNs) == 0
                 && !stay.wasStalled(stay.startedNs(), byNs)
+                && !stay.didHostStall(stay.startedNs(), byNs)
                 && staysOnAir(due, byNs);
         if (wasOwed && values.subList(last, values.size()).stream().noneMatch(value -> got(runs, value))) {
             count(Key.WRONG_RETAINED, 1, stay.fromNs(), "joined, and never got the retained " + describe(due));
@@ -157,6 +158,7 @@ final class Omissions {
         return sent.answeredNs() <= sinceNs
                 && evidence.programme.faultyNs(sinceNs, stay.toNs()) == 0
                 && !stay.wasStalled(sinceNs, stay.toNs())
+                && !stay.didHostStall(sinceNs, stay.toNs())
                 && staysOnAir(sent, stay.toNs());
     }
 
@@ -166,10 +168,13 @@ final class Omissions {
                         || evidence.isOnAir(stay.room(), sent.stamp().sentNs(), untilNs));
     }
 
-    /** No message is promised through the listener's own stall, the loss of its cell, or that of the registry's majority. */
+    /** No message is promised through the listener's own stall, the loss of its cell, or that of the registry's majority.
+     * As with frames, a stall of the drill's host excuses only those that were on their way during it.
+     */
     private boolean isExcused(Sent sent, long untilNs) {
         long sinceNs = sent.stamp().sentNs() - LIFE_NS;
         return stay.wasStalled(sinceNs, untilNs)
+                || stay.didHostStall(sent.stamp().sentNs(), sent.stamp().sentNs() + Timing.MAX_AGE_NS)
                 || !staysOnAir(sent, sent.answeredNs())
                 || evidence.incidents.stream()
                         .filter(incident -> incident.overlaps(sinceNs, untilNs))

@@ -89,7 +89,13 @@ final class Fan {
         long nowNs = crew.stage.nowNs();
         long sinceNs = nowNs - ReactionCheck.COUNTED_WITHIN_NS;
         endHand(End.LEFT);
-        reactions.close(nowNs, listensSinceNs != NONE && listensSinceNs <= sinceNs && ear.isUndisturbed());
+        stalls.addAll(crew.host.stalls(listensSinceNs == NONE ? nowNs : listensSinceNs, nowNs));
+        reactions.close(
+                nowNs,
+                listensSinceNs != NONE
+                        && listensSinceNs <= sinceNs
+                        && ear.isUndisturbed()
+                        && crew.host.stalledNs(sinceNs, nowNs) == 0);
     }
 
     /** It stops before the end, so that the last totals can be exact. */

@@ -110,6 +110,10 @@ public final class Ear {
         return link;
     }
 
+    OwnHost host() {
+        return host;
+    }
+
     public Who who() {
         return who;
     }

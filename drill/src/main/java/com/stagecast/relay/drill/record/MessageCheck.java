@@ -142,7 +142,16 @@ public final class MessageCheck {
             runs.add(stream.current());
         }
         long startedInSecondNs = Math.floorDiv(startedNs, Timing.SECOND) * Timing.SECOND;
-        Stay stay = new Stay(room.number(), startedInSecondNs, up(fromNs), down(nowNs), cells, stalls, runs, missed);
+        Stay stay = new Stay(
+                room.number(),
+                startedInSecondNs,
+                up(fromNs),
+                down(nowNs),
+                cells,
+                stalls,
+                ear.host().stalls(startedNs, nowNs),
+                runs,
+                missed);
         tally.messages.add(new MessageTally.Alike(stay, 1, ear.who()));
     }
 
@@ -157,7 +166,7 @@ public final class MessageCheck {
     private void time(RoomMessage message, MessageStamp stamp, long nowNs) {
         if (fromNs != NONE && stamp.sentNs() >= fromNs && programme.faultyNs(stamp.sentNs(), nowNs) == 0) {
             (stamp.author().isBackend() ? tally.messages.backendLatency : tally.messages.speakerLatency)
-                    .recordValue(Math.max(0, nowNs - stamp.sentNs()));
+                    .recordValue(Math.max(0, nowNs - stamp.sentNs() - ear.host().stalledNs(stamp.sentNs(), nowNs)));
             if (stamp.timed() && frameGrant == stamp.author().grant()) {
                 long errorNs = message.captureNs() - captureOffsetNs - stamp.sentNs();
                 tally.measure(Key.CAPTION_ERROR_MS, Math.abs(errorNs) / 1e6, nowNs, ear.who());
@@ -166,7 +175,12 @@ public final class MessageCheck {
                 && stamp.sentNs() < startedNs - Timing.SECOND
                 && programme.faultyNs(Math.min(stamp.sentNs(), startedNs), nowNs) == 0) {
             tally.measure(
-                    Key.RETAINED_WAIT_MS, firstFrameNs == NONE ? 0 : (nowNs - firstFrameNs) / 1e6, nowNs, ear.who());
+                    Key.RETAINED_WAIT_MS,
+                    firstFrameNs == NONE
+                            ? 0
+                            : (nowNs - firstFrameNs - ear.host().stalledNs(firstFrameNs, nowNs)) / 1e6,
+                    nowNs,
+                    ear.who());
         }
     }
 

@@ -31,6 +31,16 @@ public final class OwnHost {
         return measure(fromNs, toNs, (startNs, endNs) -> endNs - startNs);
     }
 
+    /** The whole of each stall that touches a stretch of time. */
+    public List<Reigns.Span> stalls(long fromNs, long toNs) {
+        return !hasStalledSince(fromNs, toNs)
+                ? List.of()
+                : seen.stream()
+                        .map(stall -> new Reigns.Span(stall.fromNs() - zeroNs, stall.toNs() - zeroNs))
+                        .filter(stall -> stall.toNs() > fromNs)
+                        .toList();
+    }
+
     /** Measures each stall between two times, and gives the sum. */
     long measure(long fromNs, long toNs, LongBinaryOperator measure) {
         return hasStalledSince(fromNs, toNs) ? stalls.sumNs(fromNs, toNs, measure) : 0;

@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param fromNs when it first listened
  * @param stalls when its own link or device held it back
+ * @param hostStalls when the drill's host stood still
  * @param missed how many it was told that it had missed, by {@link Author#term}
  */
 public record Stay(
@@ -18,6 +19,7 @@ public record Stay(
         long toNs,
         List<String> cells,
         List<Reigns.Span> stalls,
+        List<Reigns.Span> hostStalls,
         List<Run> runs,
         Map<String, Long> missed) {
 
@@ -29,6 +31,14 @@ public record Stay(
     }
 
     public boolean wasStalled(long sinceNs, long untilNs) {
-        return stalls.stream().anyMatch(stall -> stall.fromNs() <= untilNs && stall.toNs() >= sinceNs);
+        return touches(stalls, sinceNs, untilNs);
+    }
+
+    public boolean didHostStall(long sinceNs, long untilNs) {
+        return touches(hostStalls, sinceNs, untilNs);
+    }
+
+    private static boolean touches(List<Reigns.Span> spans, long sinceNs, long untilNs) {
+        return spans.stream().anyMatch(span -> span.fromNs() <= untilNs && span.toNs() >= sinceNs);
     }
 }

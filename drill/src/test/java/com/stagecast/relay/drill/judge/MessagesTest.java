@@ -14,6 +14,7 @@ import com.stagecast.relay.drill.record.MessageStamp;
 import com.stagecast.relay.drill.record.MessageStamp.Author;
 import com.stagecast.relay.drill.record.MessageTally;
 import com.stagecast.relay.drill.record.Tally;
+import com.stagecast.relay.drill.rig.Span;
 import com.stagecast.relay.drill.scenario.Key;
 import com.stagecast.relay.protocol.message.MessageSender;
 import com.stagecast.relay.protocol.message.RoomMessage;
@@ -157,6 +158,15 @@ class MessagesTest {
 
         assertOnly(report, Key.MESSAGES_MISREPORTED, 1);
         assertThat(report.value(Key.MESSAGES_MISSED)).isZero();
+    }
+
+    @Test
+    void excusesOnlyTheMessagesThatWereSentWhileItsHostStoodStill() {
+        run.hostStalls.add(new Span(SECOND, 2 * SECOND));
+        send(Author.BACKEND, 1, 15, 25);
+        join(0).onMissed(MessageSender.backend(1), 3);
+
+        assertThat(judge().value(Key.MESSAGES_MISSED)).isEqualTo(2);
     }
 
     @Test
