@@ -31,8 +31,11 @@ public final class Judge {
         Delivery.judge(evidence);
         Admission.judge(evidence);
         messageFigures.putAll(new Messages(evidence).figures());
-        messageFigures.putAll(new Reactions(evidence).figures());
-        messageFigures.putAll(new Hands(evidence).figures());
+        // A missing record voids the run. What its listeners sent would look made up.
+        if (tally.get(Sum.PLACES) == evidence.scenario.places()) {
+            messageFigures.putAll(new Reactions(evidence).figures());
+            messageFigures.putAll(new Hands(evidence).figures());
+        }
     }
 
     /**
