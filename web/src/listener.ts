@@ -219,7 +219,8 @@ export class Listener extends Keeper {
       lagMs: (participant, captureMs) => {
         const link = this.#heard;
         const player = link && (this.#voicesOf(link) ?? this.#splices.get(link)?.player);
-        this.#lagMs = (player ? player.lagMs(participant, captureMs) : link && rtpLagMs(link)) ?? this.#lagMs;
+        this.#lagMs =
+          (player ? player.lagMs(participant, captureMs + OPUS_LOOK_AHEAD_MS) : link && rtpLagMs(link)) ?? this.#lagMs;
         return this.#lagMs + OPUS_LOOK_AHEAD_MS + this.#output.deviceMs;
       },
     });
