@@ -7,6 +7,7 @@ import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.edge.EdgeConfig;
 import com.stagecast.relay.edge.http.Signposts;
 import com.stagecast.relay.edge.ingest.Source;
+import com.stagecast.relay.edge.session.Resources;
 import com.stagecast.relay.media.voice.VoiceServer;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.env.Counters;
@@ -56,16 +57,12 @@ public final class SimSockets {
 
     public Line listen(String server, String token, Events events) {
         SocketListeners edge = edgeOf(cluster.node(server));
+        Form form = new Form(false, Takes.ONE_STREAM, interests);
         return new Line(
                 server,
                 new BrowserSocket(
                         edge.sockets,
-                        (text, channel, client) -> edge.seat(
-                                Address.ipv4(0x0b000001, 1),
-                                text,
-                                new Form(false, Takes.ONE_STREAM, interests),
-                                channel,
-                                client)),
+                        (text, channel, client) -> edge.seat(Address.ipv4(0x0b000001, 1), text, form, channel, client)),
                 token,
                 events);
     }
@@ -76,14 +73,21 @@ public final class SimSockets {
         return new Line(server, new BrowserSocket(edgeOf(cluster.node(server)).sockets, opener), "", events);
     }
 
+    /** For a WebRTC session that this server has, or else stands by for. */
+    public Line follow(String server, Resources resources, String session, Events events) {
+        BrowserSocket.Opener opener = resources.find(session) == null
+                ? (name, _, client) -> resources.followStandby(name, client)
+                : (name, _, client) -> resources.follow(name, client);
+        return new Line(
+                server, new BrowserSocket(edgeOf(cluster.node(server)).sockets, opener, interests), session, events);
+    }
+
     Line standBy(String server, String ticket, Events events) {
         SocketListeners edge = edgeOf(cluster.node(server));
+        Form form = new Form(false, Takes.ONE_STREAM, interests);
         return new Line(
                 server,
-                new BrowserSocket(
-                        edge.sockets,
-                        (text, channel, client) ->
-                                edge.standBy(text, new Form(false, Takes.ONE_STREAM, interests), channel, client)),
+                new BrowserSocket(edge.sockets, (text, channel, client) -> edge.standBy(text, form, channel, client)),
                 ticket,
                 events);
     }
@@ -150,6 +154,7 @@ public final class SimSockets {
         }
 
         private void step() {
+            channel.runPendingTasks(); // or this channel would run a timer between a write and its flush
             channel.advanceTimeBy(STEP_NS, TimeUnit.NANOSECONDS);
             channel.runPendingTasks();
             for (Object bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
