@@ -205,10 +205,12 @@ class Run {
 
   #lacking(): number[] {
     const { first = Infinity, retained = [] } = this.#manifest ?? {};
-    const numbers = retained.filter((number) => number < first);
+    const numbers = retained.filter((number) => number < first && number > this.#done && !this.#held.has(number));
     const last = this.#known.at(-1)?.last ?? 0;
-    for (let number = Math.max(first, this.#done + 1); number <= last; number++) numbers.push(number);
-    return numbers.filter((number) => number > this.#done && !this.#held.has(number)).slice(0, MOST_ASKED);
+    for (let number = Math.max(first, this.#done + 1); number <= last && numbers.length < MOST_ASKED; number++) {
+      if (!this.#held.has(number)) numbers.push(number);
+    }
+    return numbers;
   }
 
   get #sender(): MessageSender {

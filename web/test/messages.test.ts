@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { createInterface } from "node:readline";
 import { after, before, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
-import type { ListenerOptions } from "../src/index.js";
+import type { ListenerOptions, Transport } from "../src/index.js";
 import { type Cluster, eventually } from "./support/cluster.js";
 import { runJava } from "./support/guests.js";
 import type { Transcript } from "./support/probe.js";
@@ -35,17 +35,23 @@ async function listener(t: TestContext, room: string, name: string, node: string
 }
 
 /** Runs `Captioner.java`, and gives what its player has been told. */
-async function captioner(t: TestContext, room: string): Promise<() => Promise<Transcript>> {
+async function captioner(t: TestContext, room: string) {
   const tokens = [await cluster.token(room, "ana", "speaker"), await cluster.token(room, "java")];
   const java = await runJava(t, cluster, "Captioner.java", ...tokens);
   const transcript: Transcript = { wordsMs: [], messages: [], missed: 0 };
+  let onSays = () => {};
   createInterface(java.stdout).on("line", (line) => {
     const [what, first, second] = line.split(" ");
+    if (what === "says") onSays();
     if (what === "word") transcript.wordsMs.push(Number(first));
     if (what === "caption") transcript.messages.push({ atMs: Number(first), number: Number(second) });
     if (what === "missed") transcript.missed += Number(first);
   });
-  return async () => transcript;
+  const beginsWord = () =>
+    new Promise<void>((resolve) => {
+      onSays = resolve;
+    });
+  return { transcript: async () => transcript, beginsWord };
 }
 
 function assertWhole(name: string, { messages, missed }: Transcript): void {
@@ -66,7 +72,7 @@ timedTest(
   "browsers on both transports and a Java player show each caption with its word through a killed server",
   async (t) => {
     const room = await studio.room();
-    const java = await captioner(t, room);
+    const { transcript: java, beginsWord } = await captioner(t, room);
     const node = await eventually("the player's server", async () => {
       const seated = await Promise.all(NODES.map((each) => cluster.metric(each, /^stagecast_listeners[ {]/)));
       return (
@@ -99,6 +105,7 @@ timedTest(
     try {
       await timed(async () => {
         await allGet(from + 3);
+        await beginsWord();
         await studio.kill(t, node);
         await allGet(to + 1);
         const offsets = await Promise.all(all.map(async ({ transcript }) => offsetsMs(await transcript(), from, to)));
@@ -114,6 +121,47 @@ timedTest(
     for (const { transcript } of [lateWebrtc, lateWebsocket]) {
       assert.ok((await transcript()).messages.every(({ atMs, captureMs = Infinity }) => atMs - captureMs > DELAY_MS));
     }
+  },
+);
+
+timedTest(
+  "a delay that is changed while playing repeats no word, loses no caption, and keeps the two in step",
+  async (t) => {
+    const room = await studio.room();
+    await captioner(t, room);
+    const change = async (transport: Transport) => {
+      const { page, transcript } = await listener(t, room, transport, "cell-1-2", { transport });
+      const getsMore = async (count: number) => {
+        const from = (await transcript()).messages.length;
+        await eventually("captions", async () => (await transcript()).messages.length >= from + count);
+        return (await transcript()).messages.at(-1)?.number ?? 0;
+      };
+      await getsMore(3);
+      for (const delayMs of [600, 2200, 1000]) {
+        const before = await page.evaluate((ms) => {
+          Object.assign(probe.listener ?? {}, { delayMs: ms });
+          return { words: probe.transcript.wordsMs.length, captions: probe.transcript.messages.length };
+        }, delayMs);
+        const last = await timed(async () => {
+          const last = await getsMore(7);
+          const offsets = offsetsMs(await transcript(), last - 3, last - 1);
+          assert.ok(
+            offsets.every((ms) => Math.abs(ms) <= IN_STEP_MS),
+            `${transport} at ${delayMs}: ${offsets}`,
+          );
+          return transcript();
+        });
+        // A word that the change cuts in two begins twice, and the last may be just ahead of its caption.
+        assert.ok(
+          last.wordsMs.length - before.words <= last.messages.length - before.captions + 2,
+          "a word was repeated",
+        );
+        const { atMs = 0, captureMs = 0 } = last.messages.at(-1) ?? {};
+        assert.ok(atMs - captureMs > delayMs);
+        assertWhole(transport, last);
+      }
+    };
+    await Promise.all([change("webrtc"), change("websocket")]);
   },
 );
 

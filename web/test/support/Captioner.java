@@ -13,7 +13,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Two apps, given a relay URL, a speaker's token and a listener's. One says a word, which is a beep, every 400 ms, and sends a caption
- * with each. The other plays the room, and prints when each word begins and when each caption comes.
+ * with each, and prints "says" as it begins one.
+ * The other plays the room, and prints when each word begins and when each caption comes.
  */
 public final class Captioner implements AudioInput, AudioOutput, PlayerEvents {
     private static final int BLOCKS_PER_WORD = 20;
@@ -36,6 +37,9 @@ public final class Captioner implements AudioInput, AudioOutput, PlayerEvents {
     @Override
     public void read(short[] block) {
         long startNs = dueNs;
+        if (blocks % BLOCKS_PER_WORD == 0) {
+            System.out.println("says");
+        }
         await(20);
         double amplitude = blocks % BLOCKS_PER_WORD < LOUD_BLOCKS ? 0.4 : 0.02;
         for (int i = 0; i < block.length; i++) {
