@@ -1,5 +1,5 @@
 import { MAX_AGE_MS } from "./gate.js";
-import { TICKS_PER_MS } from "./lag.js";
+import { LONGEST_PACKET_MS, TICKS_PER_MS } from "./lag.js";
 import type { Link } from "./link.js";
 
 const LOOK_MS = 10;
@@ -9,8 +9,6 @@ const MARGIN_MS = 30;
 
 /** Slower than a jitter buffer can stretch its audio. */
 const HOLD_BACK_MS_PER_LOOK = 2;
-
-const LONGEST_PACKET_MS = 120;
 
 /** Longer than any packet. */
 const SILENT_MS = 200;

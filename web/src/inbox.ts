@@ -198,9 +198,10 @@ class Run {
     return (this.#known[0]?.atMs ?? Infinity) + MESSAGE_LIFE_MS - performance.now();
   }
 
-  /** For how much longer its messages may be handed over. */
+  /** For how much longer the next message may be handed over. A fence from before it may be about to end, and would hurry it. */
   get #fenceMs(): number {
-    return this.#fence.floorGrant < this.stay.floorGrant ? 0 : this.#fence.leftMs();
+    const isListed = (this.#manifest?.last ?? 0) > this.#done;
+    return !isListed || this.#fence.floorGrant < this.stay.floorGrant ? 0 : this.#fence.leftMs();
   }
 
   #lacking(): number[] {

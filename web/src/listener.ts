@@ -3,7 +3,7 @@ import { canChangeOver, changeOver } from "./changeover.js";
 import { Doors } from "./doors.js";
 import { type Clock, Gate, MAX_AGE_MS } from "./gate.js";
 import { type Events, Keeper, type Options } from "./keeper.js";
-import { rtpLagMs } from "./lag.js";
+import { RtpLag } from "./lag.js";
 import type { Status } from "./line.js";
 import type { Link } from "./link.js";
 import { notify } from "./notify.js";
@@ -36,6 +36,9 @@ const FIRST_STANDBY_WAIT_MS = 4000;
 /** Sound comes out of a decoder this much later than its frame says. */
 const OPUS_LOOK_AHEAD_MS = 6.5;
 
+/** A message often names a frame's very start. It must not be taken for the frame before, which a stall may part from it. */
+const INTO_FRAME_MS = 15;
+
 export interface ListenerEvents extends Events, RoomNewsEvents {
   /** Called with the room's audio whenever that is another stream, for a level meter or a recorder. */
   onStream?(stream: MediaStream): void;
@@ -62,8 +65,6 @@ export class Listener extends Keeper {
   #news: RoomNews;
   /** The link whose sound goes to the output. */
   #heard: Link | undefined;
-  /** As it was last known. Until then, no sound can be later. */
-  #lagMs = MAX_AGE_MS;
   /** Plays the voices that WebRTC links bring, which the browser's own jitter buffer cannot. */
   #voices: SocketPlayer | undefined;
   /** Whether they came last, and not the room's own stream. */
@@ -214,14 +215,16 @@ export class Listener extends Keeper {
   }
 
   #openNews(): RoomNews {
+    const rtpLag = new RtpLag(() => this.#heard);
     return new RoomNews(this.#events, {
       tell: (event) => this.#tell(event),
       lagMs: (participant, captureMs) => {
         const link = this.#heard;
         const player = link && (this.#voicesOf(link) ?? this.#splices.get(link)?.player);
-        this.#lagMs =
-          (player ? player.lagMs(participant, captureMs + OPUS_LOOK_AHEAD_MS) : link && rtpLagMs(link)) ?? this.#lagMs;
-        return this.#lagMs + OPUS_LOOK_AHEAD_MS + this.#output.deviceMs;
+        const momentMs = captureMs + INTO_FRAME_MS;
+        const lagMs = player ? player.lagMs(participant, momentMs) : rtpLag.at(momentMs);
+        // Until any sound has been played, none can be later than this.
+        return (lagMs ?? MAX_AGE_MS) + OPUS_LOOK_AHEAD_MS + this.#output.deviceMs;
       },
     });
   }

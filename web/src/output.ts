@@ -1,7 +1,9 @@
 const MAX_DELAY_MS = 60_000;
 
 /** What an audio graph adds to the sound that passes through it, from one stream to another. */
-const GRAPH_MS = 10;
+const GRAPH_MS = 20;
+
+const STARTED_S = 0.05;
 
 /**
  * A listener's element, and the delay before it. The delay takes sound that has passed every check, whichever transport
@@ -120,6 +122,7 @@ class DelayedSound {
   /** A jitter buffer runs only while an element plays it. */
   readonly #unheard = Object.assign(new Audio(), { autoplay: true, muted: true });
   #input: AudioNode | undefined;
+  #timer: ReturnType<typeof setTimeout> | undefined;
   #delayS: number;
   /** What went in until then has been played or skipped. */
   #passedS = -Infinity;
@@ -141,9 +144,19 @@ class DelayedSound {
   take(source: MediaStream | undefined): void {
     if (this.#unheard.srcObject === source) return;
     this.#unheard.srcObject = source ?? null;
+    this.#connect(source);
+  }
+
+  /** Sound that came before the graph runs would queue at its input, and make all the rest later. */
+  #connect(source: MediaStream | undefined): void {
+    clearTimeout(this.#timer);
     this.#input?.disconnect();
-    this.#input = source && this.#context.createMediaStreamSource(source);
-    this.#input?.connect(this.#delay);
+    if (source && this.#context.currentTime < STARTED_S) {
+      this.#timer = setTimeout(() => this.#connect(source), 10);
+    } else {
+      this.#input = source && this.#context.createMediaStreamSource(source);
+      this.#input?.connect(this.#delay);
+    }
   }
 
   /** It is silent for as long as it would repeat itself. */

@@ -94,6 +94,20 @@ test("a speaker's message waits for a manifest that vouches for it, under the fl
   assert.deepEqual(told, ["ana1", "anamissed 1"]);
 });
 
+test("a speaker's caption is not hurried by the end of the fence that came with the one before", async (t) => {
+  const { told, message, manifest } = open(t);
+  message(ANA, 1);
+  manifest(ANA, 1, 1);
+  await pass(t, 290);
+  message(ANA, 2, { captureMs: performance.now() });
+  manifest(ANA, 1, 2);
+  await pass(t, 90);
+  assert.deepEqual(told, ["ana1"]);
+  await pass(t, 10);
+
+  assert.deepEqual(told, ["ana1", "ana2"]);
+});
+
 test("a message for a moment to come keeps its sender's later ones behind it", async (t) => {
   const { told, message, manifest } = open(t);
   message(BACKEND, 1, { captureMs: performance.now() + 5000 });

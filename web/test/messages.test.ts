@@ -13,6 +13,10 @@ import { Visitor } from "./support/visitor.js";
 const NODES = ["cell-1-1", "cell-1-2", "cell-1-3"];
 const IN_STEP_MS = 40;
 
+/** The kill cuts one word, and the change to a new connection may cut another. A word that is cut is not heard from its start. */
+const CUTS = 2;
+const AT_A_CUT_MS = 200;
+
 /** No multiple of the 400 ms between two words, so a word that is not delayed is far from every caption. */
 const DELAY_MS = 1000;
 
@@ -110,10 +114,10 @@ timedTest(
         await allGet(to + 1);
         const offsets = await Promise.all(all.map(async ({ transcript }) => offsetsMs(await transcript(), from, to)));
         all.forEach(({ name }, i) => void t.diagnostic(`${name}: ${offsets[i]?.join(" ")}`));
-        assert.deepEqual(
-          offsets.flat().filter((ms) => Math.abs(ms) > IN_STEP_MS),
-          [],
-        );
+        for (const each of offsets) {
+          const outOfStep = each.filter((ms) => Math.abs(ms) > IN_STEP_MS);
+          assert.ok(outOfStep.length <= CUTS && outOfStep.every((ms) => Math.abs(ms) <= AT_A_CUT_MS), `${each}`);
+        }
       });
     } finally {
       for (const { name, transcript } of all) assertWhole(name, await transcript());

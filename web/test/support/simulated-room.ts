@@ -66,8 +66,9 @@ export class SimulatedRoom {
     Socket.opened = [];
     offerWebRtc(t);
     const getSynchronizationSources = () => {
-      const capturedMs = FRAME_MS * Math.floor((performance.now() - this.#webRtcLagMs) / FRAME_MS);
-      const timestamp = performance.timeOrigin + capturedMs + this.#webRtcLagMs;
+      let capturedMs = FRAME_MS * Math.floor((performance.now() - this.#webRtcLagMs(-Infinity)) / FRAME_MS);
+      while (capturedMs + this.#webRtcLagMs(capturedMs) > performance.now()) capturedMs -= FRAME_MS;
+      const timestamp = performance.timeOrigin + capturedMs + this.#webRtcLagMs(capturedMs);
       return [{ rtpTimestamp: rtpTimestamp(capturedMs) >>> 0, timestamp }];
     };
     Peer.receivers = [0, 1, 2].map(() => ({ track: {}, getSynchronizationSources }));
@@ -94,7 +95,8 @@ export class SimulatedRoom {
 
   /** When the sound of that moment reaches the ear, without a chosen delay. */
   heardMs(captureMs: number): number {
-    const playedMs = this.transport === "webrtc" ? captureMs + this.#webRtcLagMs : this.#playedMs.get(captureMs);
+    const playedMs =
+      this.transport === "webrtc" ? captureMs + this.#webRtcLagMs(captureMs) : this.#playedMs.get(captureMs);
     return (playedMs ?? Number.NaN) + DEVICE_MS;
   }
 
@@ -116,8 +118,10 @@ export class SimulatedRoom {
     }
   }
 
-  get #webRtcLagMs(): number {
-    return UPSTREAM_MS + DOWNSTREAM_MS + this.jitterBufferMs;
+  /** The jitter buffer runs dry in a failover, and plays what follows that much later. */
+  #webRtcLagMs(captureMs: number): number {
+    const followsDeath = captureMs + UPSTREAM_MS > (this.#diedMs.get("one") ?? Infinity);
+    return UPSTREAM_MS + DOWNSTREAM_MS + this.jitterBufferMs + (followsDeath ? ROLL_CALL_MS : 0);
   }
 
   #open(socket: Socket): void {
