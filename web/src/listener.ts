@@ -37,7 +37,7 @@ const FIRST_STANDBY_WAIT_MS = 4000;
 const OPUS_LOOK_AHEAD_MS = 6.5;
 
 /** A message often names a frame's very start. It must not be taken for the frame before, which a stall may part from it. */
-const INTO_FRAME_MS = 15;
+const INTO_FRAME_MS = 10;
 
 export interface ListenerEvents extends Events, RoomNewsEvents {
   /** Called with the room's audio whenever that is another stream, for a level meter or a recorder. */
