@@ -75,6 +75,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Mixers use libopus, in processes of their own, and only where a mix is needed](decisions/mixers-in-processes.md)
 - [Each voice as its own track](decisions/tracks.md)
 - [A speaker's messages, and a player's delay](decisions/messages-in-the-clients.md)
+- [Messages, reactions, hands and a delay in browsers](decisions/messages-in-browsers.md)
 - [Reactions and raised hands](decisions/reactions-and-hands.md)
 - [Players mix a stage themselves](decisions/mixing-in-the-client.md)
 - [Two recorders whose copies meet in the store](decisions/recording.md)

@@ -44,3 +44,17 @@ Its two ways are two sources on two servers. The browser numbers each message an
 | Wrong guess: tie a lost moment to the first packet after it | +62. The likely cause is that frames from redundant audio do not show in `getSynchronizationSources`. Removed |
 | A bug: a message came just before its manifest, and was hurried by the last 20 ms of the fence before | −75 to −162, in a third of the runs. A message now waits for its own manifest |
 | A bug: sound queued at the delay's input while its context started | −50 for good, in 2 of 12 runs. It is now connected once it runs |
+
+After that, 392 of 400 captions in five runs were within 40 ms, on both transports, with and without a delay. Six of the others were the word that the kill cut, from −92 to +97 ms, and the other two were at −46 and +44. The Java player's 100 were all from −26 to −6.
+So the real test lets two of a listener's 20 be out by up to 200 ms, and `captions.test.ts` holds every one to 40 ms in simulated time.
+
+## Cost
+
+`bench fanout --messages --listeners=500 --frames-per-datagram=1 --seconds=6`, patched so that its browsers ask for messages, on loopback and the same busy machine. A speaker sent five messages of 200 bytes a second.
+
+| Client | Added to the server's 0.3 cores, in three rounds |
+|---|---|
+| WebSocket | 1.5%, 13.4% and 17.7% |
+| WebRTC | 15.6%, 15.7% and 18.4% |
+
+That misses the aim of 10%. On WebRTC each message is a TLS write of its own beside 50 datagrams a second, and only the RTP stream could save that. The WebSocket's figure was not profiled.
