@@ -65,3 +65,6 @@ A recorder notes messages beside frames, and the assembly shifts them as it does
 no new field in the API, but an assembler reads an index whole when it retries, and a day of captions is over 100 MB.
 
 Nothing asks for the level. A room has no messages before the raise, and a recording without any has the same pieces, index and bytes in the registry as before.
+
+I first cut the messages at the catalog's date for the stop. With the registry 100 ms from most nodes, that lost the last message of 11 and 12 of 12 recordings,
+because the cluster's clock is behind by that distance and a message's date is not. Each tape now cuts at the moment when it heard of the stop.

@@ -174,8 +174,14 @@ final class Tape {
         }
     }
 
-    /** The assembly drops copies, and what was sent before the start or after the stop. */
+    /**
+     * The assembly drops copies, and what was sent before the start. The catalog dates a stop too early by the registry's distance, so
+     * the time at which this tape heard of it is what ends the messages.
+     */
     void onMessage(RoomMessage message) {
+        if (recording.isStopped() && clock.msOf(message.sentNs() - Timing.WALL_SKEW_NS) > stopHeardAtMs) {
+            return;
+        }
         long capturedAtUs = message.hasCapture() ? Math.max(1, clock.usOf(message.captureNs())) : 0;
         add(Note.writeMessage(note.clear(), message, Math.max(0, clock.usOf(message.sentNs())), capturedAtUs));
     }

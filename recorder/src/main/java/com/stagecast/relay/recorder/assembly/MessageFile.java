@@ -158,9 +158,7 @@ final class MessageFile {
         private void pass(RoomMessage message) throws IOException {
             if (message.sentNs() >= startNs - Timing.MAX_AGE_NS) {
                 writeOpening();
-                if (message.sentNs() <= stopNs + Timing.WALL_SKEW_NS) {
-                    write(message);
-                }
+                write(message);
             } else if (message.retain()) {
                 opening.remove(Map.entry(message.sender(), message.topic()));
                 opening.put(Map.entry(message.sender(), message.topic()), message);

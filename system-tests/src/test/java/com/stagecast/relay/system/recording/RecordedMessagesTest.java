@@ -12,15 +12,20 @@ import com.stagecast.relay.api.wire.Json;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.ops.Write.SendMessage;
+import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.protocol.speak.OutgoingMessage;
+import com.stagecast.relay.protocol.wire.Role;
 import com.stagecast.relay.testing.Slow;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recording keeps the room's messages, each at its place in the audio. */
 @Slow
@@ -96,8 +101,15 @@ class RecordedMessagesTest {
         assertThat(lines.getLast().path("at_ms").asLong()).isCloseTo(2000, within(100L));
     }
 
-    @Test
-    void theLastBeforeTheRoomEndsIsKept() throws IOException {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100})
+    void theLastBeforeTheRoomEndsIsKept(long delayMs) throws IOException {
+        // The registry's clock is behind by as long as its neighbours' answers take.
+        Conditions slow = new Conditions(0, 0, delayMs * MS, false, false, false, Set.of(), 0, 0);
+        Stream.of(Role.BROKER, Role.DIRECTORY)
+                .flatMap(role -> taping.cluster.nodes(role).stream())
+                .forEach(node -> taping.cluster.fleet().impose(node.node(), slow));
+        taping.run(3 * SECOND);
         taping.open();
         taping.run(2 * SECOND);
         taping.cluster.ok(new SendMessage(ROOM, "score", "2-1"));
