@@ -74,6 +74,12 @@ export class Inbox {
     this.#stay.floorGrant = Math.max(this.#stay.floorGrant, grant);
   }
 
+  /** No more sound is to come, so a message whose moment is past waits no longer, and any other is missed. */
+  onRoomEnded(): void {
+    for (const run of this.#runs()) run.finish();
+    this.close();
+  }
+
   close(): void {
     clearTimeout(this.#timer);
     for (const run of this.#runs()) run.close();
@@ -104,6 +110,7 @@ class Run {
   /** When each higher `last` became known. */
   #known: { last: number; atMs: number }[] = [];
   #askAtMs = Infinity;
+  #hasEnded = false;
 
   constructor(
     private readonly id: string,
@@ -140,6 +147,11 @@ class Run {
     this.#manifest = undefined;
   }
 
+  finish(): void {
+    this.#hasEnded = true;
+    this.#handOver();
+  }
+
   /** Hands over all that is due, asks for what is missing, and returns how long until it should be called again. */
   advance(): number {
     const { waitMs, needsFence } = this.#handOver();
@@ -165,7 +177,7 @@ class Run {
       const { captureMs } = held;
       const playedMs = captureMs === undefined ? 0 : captureMs + this.events.lagMs(this.#sender.participant, captureMs);
       const playedInMs = playedMs - performance.now();
-      const waitMs = Math.min(playedInMs, fenceMs - BEFORE_FENCE_MS);
+      const waitMs = this.#hasEnded ? 0 : Math.min(playedInMs, fenceMs - BEFORE_FENCE_MS);
       if (waitMs > 0)
         return { waitMs: Math.min(waitMs, LOOK_MS), needsFence: waitMs < playedInMs && fenceMs < ASK_EVERY_MS };
       this.#held.delete(++this.#done);
@@ -184,13 +196,19 @@ class Run {
       let upTo = Math.min(this.#nextPossible() - 1, known.last);
       if (upTo < next) {
         if (this.#isFromBeforeJoin(next)) this.#notOwed = Math.max(this.#notOwed, next);
-        else if (this.#patienceMs > 0 || (this.#held.has(next) && this.#fenceMs > 0)) return missed;
+        else if (this.#isWorthWaitingFor(next)) return missed;
         upTo = next;
       }
       missed += Math.max(0, upTo - Math.max(this.#done, this.#notOwed));
       this.#held.delete(upTo);
       this.#done = upTo;
     }
+  }
+
+  #isWorthWaitingFor(number: number): boolean {
+    const ready = this.#fenceMs > 0 ? this.#held.get(number) : undefined;
+    if (this.#hasEnded) return ready !== undefined && (ready.captureMs ?? 0) <= performance.now();
+    return ready !== undefined || this.#patienceMs > 0;
   }
 
   /** How much longer the next message is waited for. */

@@ -194,8 +194,13 @@ export class Listener extends Keeper {
 
   protected override finish(cause: RelayError, end: () => void): void {
     this.#playsOut = cause.reason === "room_ended";
+    if (!this.#playsOut) {
+      end();
+      return;
+    }
+    this.#news.onRoomEnded();
+    // A callback may just have closed this listener, or changed its room.
     if (this.#playsOut) this.#output.after(end);
-    else end();
   }
 
   protected override onLost(_link: Link, cause: RelayError): void {

@@ -59,6 +59,10 @@ export class RoomNews {
     this.#inbox.onStatus(grant);
   }
 
+  onRoomEnded(): void {
+    this.#inbox.onRoomEnded();
+  }
+
   close(): void {
     this.#inbox.close();
   }

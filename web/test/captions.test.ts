@@ -102,6 +102,16 @@ test("a longer delay holds what waits for longer, and a shorter one loses no mes
     assert.throws(() => Reflect.set(room.listener, "delayMs", wrong), RangeError);
 });
 
+test("a caption that waits for its word when the room ends comes before the end", async (t) => {
+  const room = await open(t, "websocket", { delayMs: 1000 });
+  room.caption();
+  await room.run(100);
+  room.end("room_ended");
+  await room.run(1100);
+
+  assert.deepEqual([room.told.length, room.listener.state], [1, "ended"]);
+});
+
 test("a listener that is removed is played no more of what waits in its delay", async (t) => {
   const room = await open(t, "websocket", { delayMs: 2000 });
   await caption(room, 5);

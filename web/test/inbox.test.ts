@@ -120,6 +120,17 @@ test("a message for a moment to come keeps its sender's later ones behind it", a
   assert.deepEqual(told, ["1", "2"]);
 });
 
+test("at the room's end, a message whose moment is past is handed over, and the rest are reported as missed", (t) => {
+  const { inbox, told, message, manifest } = open(t);
+  message(BACKEND, 1, { captureMs: performance.now() });
+  message(BACKEND, 2, { captureMs: performance.now() + 1000 });
+  message(BACKEND, 3);
+  manifest(BACKEND, 1, 4);
+  inbox.onRoomEnded();
+
+  assert.deepEqual(told, ["1", "missed 1", "3", "missed 1"]);
+});
+
 test("whatever is lost, repeated or overtaken, each number is handed over or reported once, in order", async (t) => {
   const { told, message, manifest } = open(t);
   let seed = 1;
