@@ -66,6 +66,7 @@ public final class MessagePublisher {
     void sendAll(long room, Link to) {
         RoomLog kept = logs.apply(room);
         if (kept != null) {
+            kept.expire(env.nowNs());
             for (SenderLog log : kept.senders()) {
                 log.messages().stream()
                         .sorted(Comparator.comparing(log::retains)

@@ -220,6 +220,9 @@ final class Gate {
         }
         if (inTime && head.feedAlive()) {
             gaps.onWord(head.speaker(), nowNs);
+            if (inbox != null) {
+                inbox.onFed(nowNs);
+            }
         }
         boolean namesMissing = fresh == 0 && played > 0 && head.previous().isAfter(named.newest);
         if (fresh == 0 && inTime && head.nextMs() > 0 && isInOrder(nowNs)) {

@@ -27,8 +27,11 @@ final class Inbox {
     /** Those of a long show's earlier speakers are forgotten first. No server still has their messages. */
     private static final int MOST_SENDERS = 128;
 
-    /** Servers name every sender once a second. So one that appears after this much audio has only just begun. */
+    /** Servers name every sender once a second. So the live messages of one that appears after this much audio are all owed. */
     private static final long KNOWS_SENDERS_AFTER_NS = 3 * Timing.SECOND;
+
+    /** In a shorter silence, no message can have lived its life unnoticed. */
+    private static final long OUTAGE_NS = 3 * Timing.SECOND;
 
     private static final long LONGEST_STEP_NS = 200 * Timing.MS;
 
@@ -63,6 +66,7 @@ final class Inbox {
     private long firstLine;
     private long heardForNs;
     private long heardNs;
+    private long outageEndedNs = Long.MIN_VALUE / 2;
     private long askAtNs = Long.MAX_VALUE;
     private int asks;
     private int listeners = -1;
@@ -81,8 +85,6 @@ final class Inbox {
 
     /** Takes the body of an audio datagram, and passes over its section of items, if it has one. */
     void onBody(Line from, Reader body, long stampNs, long nowNs) {
-        heardForNs += Math.min(nowNs - heardNs, LONGEST_STEP_NS);
-        heardNs = nowNs;
         if (!ItemSection.isAt(body)) {
             return;
         }
@@ -102,6 +104,13 @@ final class Inbox {
                 onValue(value);
             }
         }
+    }
+
+    /** A server that has the room's feed has been heard. */
+    void onFed(long nowNs) {
+        outageEndedNs = heardForNs > 0 && nowNs - heardNs >= OUTAGE_NS ? nowNs : outageEndedNs;
+        heardForNs += Math.min(nowNs - heardNs, LONGEST_STEP_NS);
+        heardNs = nowNs;
     }
 
     void onSleep() {
@@ -142,10 +151,12 @@ final class Inbox {
         if (inbox == null) {
             return;
         }
-        boolean hasJustBegun = heardForNs >= KNOWS_SENDERS_AFTER_NS;
-        long start = isGreeting ? manifest.last() + 1 : hasJustBegun ? 1 : manifest.first();
+        boolean knowsSenders = heardForNs >= KNOWS_SENDERS_AFTER_NS;
+        // Without an outage, a new sender's expired messages are from before the join: its brokers have been replaced since.
+        boolean wasCutOff = nowNs - heardNs >= OUTAGE_NS || nowNs - outageEndedNs < KNOWS_SENDERS_AFTER_NS;
+        long start = isGreeting ? manifest.last() + 1 : knowsSenders && wasCutOff ? 1 : manifest.first();
         long beforeNs = inbox.vouchedUntilNs();
-        inbox.onManifest(manifest, start, isGreeting || hasJustBegun, (flags & ItemSection.MORE) != 0, nowNs);
+        inbox.onManifest(manifest, start, isGreeting || knowsSenders, (flags & ItemSection.MORE) != 0, nowNs);
         if (nowNs - joinedNs < RoomMessage.LIFE_NS - DATE_ERROR_NS) {
             inbox.onExpiredSoonAfterJoin(manifest.first() - 1);
         }

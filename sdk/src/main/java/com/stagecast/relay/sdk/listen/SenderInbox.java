@@ -62,7 +62,8 @@ public final class SenderInbox {
     public void onMessage(RoomMessage message, boolean isFromBefore, long nowNs) {
         long number = message.number();
         owedFrom = isFromBefore ? Math.max(owedFrom, number + 1) : owedFrom;
-        if (number >= next && !held.containsKey(number) && held.size() < MOST_HELD) {
+        boolean isOfUse = message.retain() || message.isLive(nowNs);
+        if (number >= next && isOfUse && !held.containsKey(number) && held.size() < MOST_HELD) {
             held.put(number, new Held(message, nowNs));
             learn(number, nowNs);
         }
@@ -77,6 +78,7 @@ public final class SenderInbox {
         if (manifest == null) {
             owedFrom = Math.max(owedFrom, start);
             doubtfulUpTo = isSure ? 0 : newer.last();
+            learn(newer.first() - 1, nowNs - RoomMessage.LIFE_NS); // nobody waits for those that have expired
         }
         manifest = manifest == null || newer.last() >= manifest.last() ? newer : manifest;
         manifestNs = nowNs;

@@ -52,6 +52,35 @@ class FencedMessagesTest implements ListenerEvents {
         assertThat(read).containsExactly("ann 1", "ann 2");
     }
 
+    @Test
+    void aNewcomerMissesNothingOfAQuietSpeakerWhoseBrokersHaveForgottenHer() {
+        stage = new Stage(3, 1);
+        send(OutgoingMessage.of("caption", new byte[8]));
+        stage.world.runFor(7 * SECOND);
+        for (String broker : List.of("broker-a1", "broker-b1")) {
+            stage.restart(broker);
+            stage.world.runFor(7 * SECOND);
+        }
+        stage.listen(READER, "cell-1", this);
+        stage.world.runFor(4 * SECOND);
+
+        send(OutgoingMessage.of("caption", new byte[8]));
+        stage.world.runFor(300 * MS);
+
+        assertThat(read).containsExactly("ann 2");
+    }
+
+    @Test
+    void aSpeakerWhoBeganWhileTheReaderWasCutOffIsReportedAsMissed() {
+        start(RoomInfo.Handoff.BARRIER).world.runFor(3 * SECOND);
+        stage.lose("", READER, 6500 * MS);
+
+        send(OutgoingMessage.of("caption", new byte[8]));
+        stage.world.runFor(12 * SECOND);
+
+        assertThat(read).containsExactly("ann missed 1");
+    }
+
     /** The reader gets none of the successor's frames, so only the manifest's age can fence the message. */
     @Test
     void itIsNotRepairedAfterTheHandOff() {

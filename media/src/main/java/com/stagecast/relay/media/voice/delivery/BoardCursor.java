@@ -39,7 +39,7 @@ final class BoardCursor {
      * Null if nothing is due.
      *
      * @param waveStartedNs changes whenever the wave has not been playing
-     * @param hasRoom false while audio is left out. The wave is then only told, once a second, what it misses
+     * @param hasRoom false while audio is left out, or would be. The wave is then only told, once a second, what it misses
      */
     @Nullable
     Parcel due(MessageBoard board, long waveStartedNs, boolean hasRoom, boolean isBusy, long nowNs) {

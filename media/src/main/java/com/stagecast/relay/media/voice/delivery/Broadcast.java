@@ -109,7 +109,7 @@ public final class Broadcast implements DatagramWave.Author {
     public boolean place(Recipient member, int repeats, @Nullable Thinning thinning, String behind, long nowNs) {
         return waves.place(
                 member,
-                DatagramWave.form(behind.isEmpty() ? repeats & ~Request.FAR : repeats, thinning, member.interests()),
+                DatagramWave.form(behind.isEmpty() ? repeats & ~Request.FAR : repeats, thinning, member),
                 behind,
                 nowNs);
     }
@@ -183,7 +183,7 @@ public final class Broadcast implements DatagramWave.Author {
         Thinning thinning =
                 wave.thinning != null && wave.thinning.leavesOutAny() && pace.mayThin() ? wave.thinning : null;
         BoardCursor cursor = wave.cursor;
-        boolean hasRoom = thinning == null && !pace.sheds();
+        boolean hasRoom = thinning == null && !wave.isBarred && !pace.sheds();
         Parcel parcel = cursor == null ? null : cursor.due(board, wave.startedNs, hasRoom, pace.isBusy(), nowNs);
         long next;
         if (thinning != null) {

@@ -7,10 +7,11 @@ import com.stagecast.relay.protocol.message.Interests;
 import com.stagecast.relay.protocol.wire.FrameHead;
 import org.jspecify.annotations.Nullable;
 
-/** A wave of native listeners, who share one encrypted body. Its form is the repeats of their pings, above those {@link Broadcast#LARGEST_BUNDLES}, above that their thinning, and at the top their {@link Interests}. */
+/** A wave of native listeners, who share one encrypted body. Its form is the repeats of their pings, above those {@link Broadcast#LARGEST_BUNDLES}, above that their thinning, and at the top their {@link Interests} and whether messages are barred. */
 final class DatagramWave extends MemberWave<Recipient> {
     private static final int THINNING_SHIFT = Byte.SIZE + 1;
     private static final int INTERESTS_SHIFT = 24;
+    private static final int BARRED = 1 << 30;
 
     /** Which frames each datagram repeats. */
     final int repeats;
@@ -36,6 +37,9 @@ final class DatagramWave extends MemberWave<Recipient> {
     /** Null unless they have asked for more than audio. */
     final @Nullable BoardCursor cursor;
 
+    /** See {@link Recipient#isBarred}. Only those with a cursor are sorted by it. */
+    final boolean isBarred;
+
     private final Author author;
     private final boolean isStaggered;
     private final Tempo tempo;
@@ -59,7 +63,8 @@ final class DatagramWave extends MemberWave<Recipient> {
         thinning = Thinning.of(ofAudio >> THINNING_SHIFT);
         isStaggered = ofAudio < Broadcast.LARGEST_BUNDLES;
         tempo = isStaggered ? schedule.datagrams : ifSlow;
-        cursor = form == ofAudio ? null : new BoardCursor(form >> INTERESTS_SHIFT);
+        cursor = form == ofAudio ? null : new BoardCursor((form & ~BARRED) >> INTERESTS_SHIFT);
+ isBarred = (form & BARRED) != 0;
         readsCompact = (form & Request.COMPACT) != 0;
         isFar = (form & Request.FAR) != 0;
         recipients = standsBy() ? null : new Recipients();
@@ -71,8 +76,9 @@ final class DatagramWave extends MemberWave<Recipient> {
     }
 
     /** A slow link gets no copies. */
-    static int form(int repeats, @Nullable Thinning thinning, int interests) {
-        return (thinning == null ? repeats : thinning.code() << THINNING_SHIFT) | interests << INTERESTS_SHIFT;
+    static int form(int repeats, @Nullable Thinning thinning, Recipient member) {
+ int interests = member.interests();
+        return (thinning == null ? repeats : thinning.code() << THINNING_SHIFT) | interests << INTERESTS_SHIFT | (interests != Interests.NONE && member.isBarred() ? BARRED : 0);
     }
 
     /** A slow link has no room for a frame that is sent twice, or out of turn. */

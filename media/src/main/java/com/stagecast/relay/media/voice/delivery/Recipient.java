@@ -31,6 +31,11 @@ public abstract class Recipient extends MemberWave.Member<Recipient> {
         return Interests.NONE;
     }
 
+    /** Whether its link has shown that it has no room for messages beside the audio. */
+    protected boolean isBarred() {
+        return false;
+    }
+
     public final Session session() {
         return session;
     }

@@ -35,6 +35,12 @@ final class LinkBudget {
     /** What is owed for messages is forgiven this many times more slowly, which leaves them a kilobyte a second. */
     private static final int MESSAGES_ONE_IN = 5;
 
+    /** Thinning that comes back within so many rounds of messages is their doing. Stalls come further apart. */
+    private static final byte RELAPSE_ROUNDS = 8;
+
+    /** A minute. */
+    private static final int LONGEST_BAR_ROUNDS = 120;
+
     /** What an app reports whose round trip is slow, although it has measured no queue. That may be on the way up alone. */
     private static final int JAMMED_MS = 330;
 
@@ -50,6 +56,9 @@ final class LinkBudget {
     private long settledNs;
     private long answeredNs;
     private byte covered; // the frames of each cycle that it is sent because it has asked for cover
+    private byte barredRounds;
+    private byte barRounds; // the length of the last bar
+    private byte roundsWithMessages = RELAPSE_ROUNDS; // since frames were last left out, counted only so far
     private boolean isCounted;
     private boolean isSampled;
     private boolean isCutOff;
@@ -176,12 +185,17 @@ final class LinkBudget {
         }
     }
 
+    /** Whether it goes without messages for now, because its audio was thinned again as soon as they were back. */
+    boolean barsMessages() {
+        return barredRounds > 0;
+    }
+
     /** Messages are repaired out of what the audio's repairs leave, and not while the link has a queue or loses frames to thinning. */
     boolean hasRoomForMessages(long nowNs) {
         owe(0, nowNs);
         Thinning thinning = thinning();
         return owed + owedForMessages < terms().mostOwed
-                && !link.showsQueue()
+                && !link.showsQueue() && !barsMessages()
                 && (thinning == null || !thinning.leavesOutAny());
     }
 
@@ -223,7 +237,25 @@ final class LinkBudget {
         link.endRound(areMostLosing, isCrowdSlow, nowNs);
         countThinning(wasThinned, "queue");
         setCounted(counts);
-        return wasSlow;
+        return tendBar() || wasSlow;
+    }
+
+    /** Says whether messages are barred, or were until now. */
+    private boolean tendBar() {
+        boolean wasBarred = barsMessages();
+        if (link.kept() < Thinning.CYCLE) {
+            if (roundsWithMessages > 0) {
+                boolean isRelapse = roundsWithMessages < RELAPSE_ROUNDS;
+                barRounds = (byte) (isRelapse ? Math.clamp(4L * barRounds, 2 * RELAPSE_ROUNDS, LONGEST_BAR_ROUNDS) : 0);
+            }
+            roundsWithMessages = 0;
+            barredRounds = barRounds;
+        } else if (wasBarred) {
+            barredRounds--;
+        } else if (roundsWithMessages < RELAPSE_ROUNDS) {
+            roundsWithMessages++;
+        }
+        return wasBarred || barsMessages();
     }
 
     /** Until its next report, it says nothing of the server's own link. */

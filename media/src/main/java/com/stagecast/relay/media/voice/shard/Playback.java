@@ -68,6 +68,11 @@ final class Playback extends Recipient {
         return interests;
     }
 
+    @Override
+    protected boolean isBarred() {
+        return budget.barsMessages();
+    }
+
     /** Sends a newcomer the retained messages. A server with no time to spare sends one datagram, and is asked for the rest later. */
     void greet() {
         if (interests != Interests.NONE) {
