@@ -15,7 +15,7 @@ public sealed interface RoomItem permits RoomMessage, Manifest, RoomValue {
     /** Writes its type and fields. */
     Writer write(Writer out, long stampNs);
 
-    /** @param stampNs the earliest time on this clock at which the writer's can have shown its stamp */
+    /** Takes the earliest time on this clock at which the writer's can have shown its stamp. */
     static RoomItem read(Reader in, long stampNs) {
         return switch (in.u8()) {
             case RoomMessage.TYPE -> RoomMessage.read(in, stampNs);

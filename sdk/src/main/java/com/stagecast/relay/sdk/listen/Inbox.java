@@ -199,7 +199,6 @@ final class Inbox {
 
     private void handOver(SenderInbox inbox, Gate gate, Status status) {
         while (!status.hasEnded()) {
-            hasSlept.getAsBoolean();
             RoomMessage message = inbox.poll(gate.floorGrant(), env.nowNs());
             MessageSender sender = inbox.sender();
             long missed = inbox.takeMissed();

@@ -35,8 +35,11 @@ final class LinkBudget {
     /** What is owed for messages is forgiven this many times more slowly, which leaves them a kilobyte a second. */
     private static final int MESSAGES_ONE_IN = 5;
 
-    /** Thinning that comes back within so many rounds of messages is their doing. Stalls come further apart. */
-    private static final byte RELAPSE_ROUNDS = 8;
+    /** Thinning that comes back within so many rounds of messages is taken for their doing. */
+    private static final byte RELAPSE_ROUNDS = 24;
+
+    /** Short enough that what it holds back is still live. */
+    private static final int FIRST_BAR_ROUNDS = 4;
 
     /** A minute. */
     private static final int LONGEST_BAR_ROUNDS = 120;
@@ -246,7 +249,7 @@ final class LinkBudget {
         if (link.kept() < Thinning.CYCLE) {
             if (roundsWithMessages > 0) {
                 boolean isRelapse = roundsWithMessages < RELAPSE_ROUNDS;
-                barRounds = (byte) (isRelapse ? Math.clamp(4L * barRounds, 2 * RELAPSE_ROUNDS, LONGEST_BAR_ROUNDS) : 0);
+                barRounds = (byte) (isRelapse ? Math.clamp(8L * barRounds, FIRST_BAR_ROUNDS, LONGEST_BAR_ROUNDS) : 0);
             }
             roundsWithMessages = 0;
             barredRounds = barRounds;
