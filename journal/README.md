@@ -10,6 +10,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [Every role holds the whole catalog](decisions/catalog-everywhere.md)
 - [The catalog at scale: readiness, whole copies and a power cut](decisions/catalog-at-scale.md)
 - [Levels: how two builds work together](decisions/levels.md)
+- [Messages on their way down](decisions/messages-downward.md)
 - [One lane, two, or three](decisions/how-many-lanes.md)
 - [Where to merge the lanes, and how long to hold](decisions/lane-merge.md)
 - [A frame's age, without a wall clock](decisions/age-without-clocks.md)

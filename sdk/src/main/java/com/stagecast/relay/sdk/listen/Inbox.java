@@ -152,7 +152,8 @@ final class Inbox {
             return;
         }
         boolean knowsSenders = heardForNs >= KNOWS_SENDERS_AFTER_NS;
-        // Without an outage, a new sender's expired messages are from before the join: its brokers have been replaced since.
+        // Without an outage, a new sender's expired messages are from before the join: its brokers have been replaced
+        // since.
         boolean wasCutOff = nowNs - heardNs >= OUTAGE_NS || nowNs - outageEndedNs < KNOWS_SENDERS_AFTER_NS;
         long start = isGreeting ? manifest.last() + 1 : knowsSenders && wasCutOff ? 1 : manifest.first();
         long beforeNs = inbox.vouchedUntilNs();

@@ -266,11 +266,13 @@ class MessagePathTest {
         assertAllTold(crowd.subList(1, 12));
     }
 
-    @Test
-    void aSlowLinkIsSentNoMessagesInPlaceOfItsAudioAndIsToldThatItMissedThem() {
+    /** The larger share has room for all frames in bundles, and for nothing else. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 0.85})
+    void aSlowLinkIsSentNoMessagesInPlaceOfItsAudioAndIsToldThatItMissedThem(double shareOfNeed) {
         List<Phone> crowd = start(1, 2, 12).seat(24, 20);
         Phone slow = crowd.getFirst();
-        double[] share = {0.5};
+        double[] share = {shareOfNeed};
         SharedLinkTest.shareLink(show, new ArrayList<>(List.of(slow)), share, 200);
         show.run(8000);
         slow.startCounting();

@@ -64,7 +64,7 @@ final class DatagramWave extends MemberWave<Recipient> {
         isStaggered = ofAudio < Broadcast.LARGEST_BUNDLES;
         tempo = isStaggered ? schedule.datagrams : ifSlow;
         cursor = form == ofAudio ? null : new BoardCursor((form & ~BARRED) >> INTERESTS_SHIFT);
- isBarred = (form & BARRED) != 0;
+        isBarred = (form & BARRED) != 0;
         readsCompact = (form & Request.COMPACT) != 0;
         isFar = (form & Request.FAR) != 0;
         recipients = standsBy() ? null : new Recipients();
@@ -77,8 +77,10 @@ final class DatagramWave extends MemberWave<Recipient> {
 
     /** A slow link gets no copies. */
     static int form(int repeats, @Nullable Thinning thinning, Recipient member) {
- int interests = member.interests();
-        return (thinning == null ? repeats : thinning.code() << THINNING_SHIFT) | interests << INTERESTS_SHIFT | (interests != Interests.NONE && member.isBarred() ? BARRED : 0);
+        int interests = member.interests();
+        return (thinning == null ? repeats : thinning.code() << THINNING_SHIFT)
+                | interests << INTERESTS_SHIFT
+                | (interests != Interests.NONE && member.isBarred() ? BARRED : 0);
     }
 
     /** A slow link has no room for a frame that is sent twice, or out of turn. */

@@ -35,11 +35,11 @@ final class LinkBudget {
     /** What is owed for messages is forgiven this many times more slowly, which leaves them a kilobyte a second. */
     private static final int MESSAGES_ONE_IN = 5;
 
-    /** Thinning that comes back within so many rounds of messages is taken for their doing. */
-    private static final byte RELAPSE_ROUNDS = 24;
+    /** A queue that comes back within so many rounds of messages is their doing. Stalls come further apart. */
+    private static final byte RELAPSE_ROUNDS = 8;
 
     /** Short enough that what it holds back is still live. */
-    private static final int FIRST_BAR_ROUNDS = 4;
+    private static final int FIRST_BAR_ROUNDS = 2;
 
     /** A minute. */
     private static final int LONGEST_BAR_ROUNDS = 120;
@@ -61,7 +61,7 @@ final class LinkBudget {
     private byte covered; // the frames of each cycle that it is sent because it has asked for cover
     private byte barredRounds;
     private byte barRounds; // the length of the last bar
-    private byte roundsWithMessages = RELAPSE_ROUNDS; // since frames were last left out, counted only so far
+    private byte roundsWithMessages = RELAPSE_ROUNDS; // since the link was last full, counted only so far
     private boolean isCounted;
     private boolean isSampled;
     private boolean isCutOff;
@@ -188,7 +188,7 @@ final class LinkBudget {
         }
     }
 
-    /** Whether it goes without messages for now, because its audio was thinned again as soon as they were back. */
+    /** Whether it goes without messages for now, because its link was full again as soon as they were back. */
     boolean barsMessages() {
         return barredRounds > 0;
     }
@@ -198,7 +198,8 @@ final class LinkBudget {
         owe(0, nowNs);
         Thinning thinning = thinning();
         return owed + owedForMessages < terms().mostOwed
-                && !link.showsQueue() && !barsMessages()
+                && !link.showsQueue()
+                && !barsMessages()
                 && (thinning == null || !thinning.leavesOutAny());
     }
 
@@ -246,10 +247,10 @@ final class LinkBudget {
     /** Says whether messages are barred, or were until now. */
     private boolean tendBar() {
         boolean wasBarred = barsMessages();
-        if (link.kept() < Thinning.CYCLE) {
+        if (link.kept() < Thinning.CYCLE || (link.isSlow() && link.showsQueue())) {
             if (roundsWithMessages > 0) {
                 boolean isRelapse = roundsWithMessages < RELAPSE_ROUNDS;
-                barRounds = (byte) (isRelapse ? Math.clamp(8L * barRounds, FIRST_BAR_ROUNDS, LONGEST_BAR_ROUNDS) : 0);
+                barRounds = (byte) (isRelapse ? Math.min(8L * barRounds, LONGEST_BAR_ROUNDS) : FIRST_BAR_ROUNDS);
             }
             roundsWithMessages = 0;
             barredRounds = barRounds;
