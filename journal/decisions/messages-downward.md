@@ -57,4 +57,5 @@ served it better. The chosen one was taken because audio comes first on the link
 - A manifest's first live number was the lowest that its broker had seen, so a first message that was overtaken was passed over in silence. A broker now counts holes as live.
 - A server that lost 16% of its datagrams took that for a full network, and refused repairs for longer than a message lives. Its listeners now ask their standbys.
 - A greeting that overtook its welcome was dropped, and the newcomer then fetched 5 s of older messages before the retained one. It is now kept. Without a greeting, the newest are asked for first, until one is from before the join.
+- On a real host that lost most of its cores, messages that had waited behind a hole were handed over up to 7.4 s old. Their age is now checked at the hand-over.
 - A sender that appeared late was taken to have begun after the join, though only its brokers were new. Expired messages are now reported only after an outage.

@@ -215,7 +215,9 @@ final class Inbox {
 
     /** The last look at the clock, after whatever an earlier callback or a lock has taken. */
     private void handOver(RoomMessage message) {
-        if (message.sender().isBackend() || (!hasSlept.getAsBoolean() && env.nowNs() < message.expiresNs())) {
+        boolean mayBeFenced =
+                !message.sender().isBackend() && (hasSlept.getAsBoolean() || env.nowNs() >= message.expiresNs());
+        if (!mayBeFenced && !SenderInbox.isStale(message, env.nowNs())) {
             events.onMessage(message);
         } else {
             events.onMessagesMissed(message.sender(), 1);

@@ -21,6 +21,9 @@ public final class SenderInbox {
     /** A server repeats every manifest once a second. */
     private static final long LISTED_FOR_NS = 3 * Timing.SECOND;
 
+    /** A message may wait for all of its life behind one that is lost, and is then still handed over. */
+    private static final long OLDEST_NS = RoomMessage.LIFE_NS + 200 * Timing.MS;
+
     private final NavigableMap<Long, Held> held = new TreeMap<>();
 
     /** When each rise of the last number was learnt. */
@@ -58,7 +61,7 @@ public final class SenderInbox {
         return dueNs;
     }
 
-    /** @param isFromBefore whether it was surely sent before the listener began to join */
+    /** Takes a message, and whether it was surely sent before the listener began to join. */
     public void onMessage(RoomMessage message, boolean isFromBefore, long nowNs) {
         long number = message.number();
         owedFrom = isFromBefore ? Math.max(owedFrom, number + 1) : owedFrom;
@@ -70,6 +73,8 @@ public final class SenderInbox {
     }
 
     /**
+     * Takes a manifest from any server.
+     *
      * @param start the first number that is owed, if this is the sender's first manifest
      * @param isSure false if that number may well be from before the listener joined
      * @param isAhead whether it may name messages that the server has yet to send
@@ -109,7 +114,10 @@ public final class SenderInbox {
             Held ready = held.get(next);
             boolean isRetained = known.retained().contains(next);
             boolean isOwed = next >= owedFrom;
-            if (ready != null && (isOwed || isRetained) && isVouched(known, playedGrant, nowNs)) {
+            if (ready != null
+                    && (isOwed || isRetained)
+                    && !isStale(ready.message, nowNs)
+                    && isVouched(known, playedGrant, nowNs)) {
                 passTo(next + 1);
                 return ready.message.as(known.sender(), expiresNs(known));
             }
@@ -160,6 +168,18 @@ public final class SenderInbox {
         return numbers.isEmpty() ? null : new Wanted(known.sender().unnamed(), numbers);
     }
 
+    /** Whether it has outlived its life on this device, which may have stood still. */
+    static boolean isStale(RoomMessage message, long nowNs) {
+        return !message.retain() && nowNs - message.sentNs() >= OLDEST_NS;
+    }
+
+    /** One that comes late in its life still gives a retained message before it a second. */
+    private static long waitsSinceNs(Held follower) {
+        return follower.message.retain()
+                ? follower.arrivedNs
+                : Math.max(follower.message.sentNs(), follower.arrivedNs - RoomMessage.LIFE_NS + Timing.SECOND);
+    }
+
     private boolean isVouched(Manifest known, long playedGrant, long nowNs) {
         return known.sender().isBackend() || (floorGrant >= playedGrant && nowNs < expiresNs(known));
     }
@@ -175,11 +195,11 @@ public final class SenderInbox {
         Map.Entry<Long, Held> behind = held.higherEntry(next);
         if (isRetained) {
             long waitsSinceNs = behind != null
-                    ? behind.getValue().arrivedNs
+                    ? waitsSinceNs(behind.getValue())
                     : known.sender().isBackend() ? Long.MAX_VALUE - RoomMessage.LIFE_NS : manifestNs;
             return waitsSinceNs + RoomMessage.LIFE_NS;
         } else if (ready != null) {
-            return ready.message.sentNs() + RoomMessage.LIFE_NS + Timing.SECOND; // it may have waited behind a hole
+            return ready.message.sentNs() + OLDEST_NS;
         }
         long sinceNs = Objects.requireNonNull(learntNs.ceilingEntry(next)).getValue();
         return (behind == null

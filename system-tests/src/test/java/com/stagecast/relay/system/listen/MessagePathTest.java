@@ -153,6 +153,23 @@ class MessagePathTest {
     }
 
     @Test
+    void oneThatGrowsOldWhileItsDeviceStandsStillIsReportedAsMissed() {
+        Phone phone = start(1, 2, 16).seat(1, 20).getFirst();
+        show.loses = (_, to, datagram) -> to.equals(phone.process.address()) && datagram.length > 500;
+        send(new Write.SendMessage(Show.ROOM, "lost", new byte[500]));
+        send(message("waits"));
+        show.run(200);
+
+        phone.process.pause();
+        show.run(6000);
+        phone.process.resume();
+        show.run(500);
+
+        assertThat(phone.messages).isEmpty();
+        assertThat(phone.told.stream().mapToLong(each -> -each).sum()).isEqualTo(2);
+    }
+
+    @Test
     void whatAnOutageOutlastsIsReportedAsMissedAndTheRetainedValueStillComes() {
         Phone phone = start(1, 2, 7).seat(1, 20).getFirst();
         send(message("caption"));

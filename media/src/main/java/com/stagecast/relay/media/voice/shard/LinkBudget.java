@@ -241,11 +241,11 @@ final class LinkBudget {
         link.endRound(areMostLosing, isCrowdSlow, nowNs);
         countThinning(wasThinned, "queue");
         setCounted(counts);
-        return tendBar() || wasSlow;
+        return wasSlow;
     }
 
-    /** Says whether messages are barred, or were until now. */
-    private boolean tendBar() {
+    /** Call it after {@link #endRound}, if the listener takes messages. Says whether they are barred, or were until now. */
+    boolean tendBar() {
         boolean wasBarred = barsMessages();
         if (link.kept() < Thinning.CYCLE || (link.isSlow() && link.showsQueue())) {
             if (roundsWithMessages > 0) {

@@ -140,7 +140,9 @@ final class Playback extends Recipient {
     /** Call it about twice a second for a seated listener. */
     void endRound(boolean isSilent, long nowNs) {
         boolean hasCaughtUp = behindRounds > 0 && --behindRounds == 0;
-        if (budget.endRound(isSilent, nowNs) || hasCaughtUp) {
+        boolean mayBeThinned = budget.endRound(isSilent, nowNs);
+        boolean mayBeBarred = interests != Interests.NONE && budget.tendBar();
+        if (mayBeThinned || mayBeBarred || hasCaughtUp) {
             place(nowNs);
         }
     }
