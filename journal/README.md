@@ -216,6 +216,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [A review of the tests that were changed for 0.6.0](decisions/review-of-changed-tests-for-0.6.0.md)
 - [A second review of the tests that were changed for 0.6.0](decisions/second-review-of-changed-tests-for-0.6.0.md)
 - [A third review of the tests that were changed for 0.6.0](decisions/third-review-of-changed-tests-for-0.6.0.md)
+- [A review of the tests that changed with messages](decisions/review-of-tests-for-messages.md)
 
 - [Browser tests on a busy host](decisions/browser-tests-on-a-busy-host.md)
 - [Judging messages, reactions and hands](decisions/judging-messages.md)
