@@ -114,9 +114,13 @@ timedTest(
         await allGet(to + 1);
         const offsets = await Promise.all(all.map(async ({ transcript }) => offsetsMs(await transcript(), from, to)));
         all.forEach(({ name }, i) => void t.diagnostic(`${name}: ${offsets[i]?.join(" ")}`));
-        for (const each of offsets) {
+        for (const [i, each] of offsets.entries()) {
           const outOfStep = each.filter((ms) => Math.abs(ms) > IN_STEP_MS);
-          assert.ok(outOfStep.length <= CUTS && outOfStep.every((ms) => Math.abs(ms) <= AT_A_CUT_MS), `${each}`);
+          assert.ok(
+            outOfStep.length <= (all[i]?.name === "java" ? 0 : CUTS) &&
+              outOfStep.every((ms) => Math.abs(ms) <= AT_A_CUT_MS),
+            `${each}`,
+          );
         }
       });
     } finally {
@@ -148,8 +152,12 @@ timedTest(
         }, delayMs);
         const last = await timed(async () => {
           const last = await getsMore(7);
-          const [, middleMs = Infinity] = offsetsMs(await transcript(), last - 4, last - 1).sort((a, b) => a - b);
-          assert.ok(Math.abs(middleMs) <= IN_STEP_MS, `${transport} at ${delayMs} is out by ${middleMs} ms`);
+          const outMs = offsetsMs(await transcript(), last - 4, last - 1).map(Math.abs);
+          const [, middleMs = Infinity, mostMs = Infinity] = outMs.sort((a, b) => a - b);
+          assert.ok(
+            middleMs <= IN_STEP_MS && mostMs <= AT_A_CUT_MS,
+            `${transport} at ${delayMs} is out by ${outMs} ms`,
+          );
           return transcript();
         });
         // A word that the change cuts in two begins twice, and the last may be just ahead of its caption.

@@ -66,6 +66,7 @@ class EdgeRoutesTest {
             "DELETE /sessions/{name}",
             "PATCH /v1/sessions/{name}",
             "GET /v1/follow",
+            "GET /v1/messages",
             "GET /v1/standby");
 
     /** Fixed answers, and the tunnel, whose far end makes the checks. */
