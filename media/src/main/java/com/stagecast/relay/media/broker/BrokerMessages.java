@@ -114,7 +114,7 @@ final class BrokerMessages {
                 log.vouch(floorGrant, probe.expiresNs(), probe.leewayNs());
             }
             if (message.retain() && !sender.isBackend()) {
-                kept.log.keepLatest(sender.grant(), message.topic());
+                kept.log.keepLatest(sender, message.topic());
             }
             if (mayForward(id)) {
                 bridges.messages().publish(id, message);

@@ -15,6 +15,10 @@ public final class RoomLog {
     /** A stage's voices, each with an app that has restarted, and the backend. */
     private static final int MOST_SENDERS = 25;
 
+    /** Each run of an app is a sender, so a long grant can have many that have nothing left. */
+    private static final Comparator<SenderLog> FIRST_FORGOTTEN =
+            Comparator.comparing((SenderLog log) -> !log.messages().isEmpty()).thenComparingLong(SenderLog::grownNs);
+
     /** A broker repeats a speaker's manifest for as long as its grant lasts. */
     private static final long FORGET_SPEAKER_NS = RoomMessage.LIFE_NS;
 
@@ -45,16 +49,17 @@ public final class RoomLog {
         if (bySender.size() >= MOST_SENDERS && find(sender) == null) {
             senders().stream()
                     .filter(log -> !log.sender().isBackend())
-                    .min(Comparator.comparingLong(SenderLog::grownNs))
+                    .min(FIRST_FORGOTTEN)
                     .ifPresent(senders()::remove);
         }
         return bySender.computeIfAbsent(sender.unnamed(), _ -> new SenderLog(sender, nowNs));
     }
 
     /** For a broker. An app that restarts under its grant is another sender, and its value for a topic replaces the earlier run's. */
-    public void keepLatest(long grant, String topic) {
+    public void keepLatest(MessageSender speaker, String topic) {
         senders().stream()
-                .filter(log -> log.sender().grant() == grant)
+                .filter(log -> log.sender().grant() == speaker.grant()) // which a stage's voices may share
+                .filter(log -> log.sender().participant().equals(speaker.participant()))
                 .flatMap(log -> Stream.ofNullable(log.newestOn(topic)))
                 .sorted(Comparator.comparingLong(RoomMessage::sentNs).reversed())
                 .skip(1)

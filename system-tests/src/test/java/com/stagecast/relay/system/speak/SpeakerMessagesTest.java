@@ -319,6 +319,44 @@ class SpeakerMessagesTest {
     }
 
     @Test
+    void voicesThatCameOnStageTogetherRetainATopicEach() {
+        start(14);
+        Caster bo = show.caster("bo");
+        Caster cy = show.caster("cy");
+        stage("ann", "bo", "cy");
+        show.run(3000);
+
+        ann.send(OutgoingMessage.of("mood", "ann's").retained());
+        bo.send(OutgoingMessage.of("mood", "bo's").retained());
+        show.run(100);
+        cy.send(OutgoingMessage.of("mood", "").retained());
+        show.run(1000);
+        Fan late = show.fan("late");
+        show.run(2000);
+
+        assertThat(late.texts()).containsExactlyInAnyOrder("ann's", "bo's");
+    }
+
+    @Test
+    void whatItRetainsOutlivesManyShortRunsOfOtherApps() {
+        start(15);
+        ann.send(OutgoingMessage.of("teams", "kept").retained());
+        for (int i = 0; i < 26; i++) {
+            Caster once = show.caster("ann");
+            show.run(300);
+            once.send(OutgoingMessage.of("caption", "run " + i));
+            show.run(50);
+            assertThat(once.results).containsExactly(ACCEPTED);
+            once.device.kill();
+        }
+        show.run(1000);
+        Fan late = show.fan("late");
+        show.run(2000);
+
+        assertThat(late.texts()).containsExactly("kept");
+    }
+
+    @Test
     void itMayRetainOnlySoMuch() {
         start(11);
 
