@@ -58,4 +58,5 @@ served it better. The chosen one was taken because audio comes first on the link
 - A server that lost 16% of its datagrams took that for a full network, and refused repairs for longer than a message lives. Its listeners now ask their standbys.
 - A greeting that overtook its welcome was dropped, and the newcomer then fetched 5 s of older messages before the retained one. It is now kept. Without a greeting, the newest are asked for first, until one is from before the join.
 - On a real host that lost most of its cores, messages that had waited behind a hole were handed over up to 7.4 s old. Their age is now checked at the hand-over.
+- A bridge whose broker had died gave a new server values that were long cleared. It now gives none after 2.5 s without a manifest.
 - A sender that appeared late was taken to have begun after the join, though only its brokers were new. Expired messages are now reported only after an outage.

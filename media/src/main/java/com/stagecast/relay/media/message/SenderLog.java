@@ -26,6 +26,9 @@ public final class SenderLog {
     /** Far more than the limits on senders let be live at once. */
     private static final int MOST_HELD = 512;
 
+    /** Two manifests may be lost, and what a lane has missed in this time is still live on the other. */
+    private static final long CURRENT_FOR_NS = 2500 * Timing.MS;
+
     private static final long ASK_EVERY_NS = 100 * Timing.MS;
 
     private final NavigableMap<Long, RoomMessage> held = new TreeMap<>();
@@ -67,6 +70,11 @@ public final class SenderLog {
     /** When a message or a manifest last came. */
     long heardNs() {
         return heardNs;
+    }
+
+    /** False if its lane has fallen silent, so that its retained values may have been replaced or cleared since. */
+    public boolean isCurrent(long nowNs) {
+        return nowNs - heardNs < CURRENT_FOR_NS;
     }
 
     /** When a new message last came. */

@@ -68,6 +68,9 @@ public final class MessagePublisher {
         if (kept != null) {
             kept.expire(env.nowNs());
             for (SenderLog log : kept.senders()) {
+                if (!log.isCurrent(env.nowNs())) {
+                    continue;
+                }
                 log.messages().stream()
                         .sorted(Comparator.comparing(log::retains)
                                 .thenComparingLong(RoomMessage::number)

@@ -251,6 +251,32 @@ class MessagePathTest {
     }
 
     @Test
+    void aBridgeWhoseBrokerIsSilentGivesANewServerNoOldValue() {
+        SimNode first = start(1, 1, 17).serverOf(show.seat(1, 20).getFirst());
+        send(message("banner").retained());
+        show.run(500);
+        Address cutOff = show.nodes(Role.BRIDGE, Lane.B).getFirst().process().address();
+        Address slow = show.nodes(Role.BRIDGE, Lane.A).getFirst().process().address();
+        List<Address> brokers = show.cluster.nodes(Role.BROKER).stream()
+                .map(each -> each.process().address())
+                .toList();
+        show.loses = (from, to, _) -> to.equals(cutOff) && brokers.contains(from);
+        send(new Write.SendMessage(Show.ROOM, "banner", new byte[0]).retained());
+        show.run(7000);
+
+        show.phones.getFirst().process.kill();
+        show.kill(first);
+        show.cluster.fleet().start(first.node());
+        show.run(1500);
+        show.delayNs = (_, to) -> to.equals(slow) ? 200 * Timing.MS : Timing.MS / 10;
+        Phone late = show.phone(show.token("late"), ListenerOptions.DEFAULT, 2);
+        show.run(7000);
+
+        assertThat(late.played).isPositive();
+        assertThat(late.told).isEmpty();
+    }
+
+    @Test
     void retainedValuesOutliveEveryBrokerBridgeAndVoiceServer() {
         start(1, 2, 10);
         send(message("score").retained());
