@@ -1,10 +1,14 @@
-import type { Listener, ListenerEvents, RoomMessage } from "../src/index.js";
+import type { Listener, ListenerEvents, RoomMessage, Status } from "../src/index.js";
 import { element, show } from "./elements.js";
+import { untagged } from "./identity.js";
 
 const CAPTION_TOPIC = "caption";
 
 /** Time to read two lines. */
 const CAPTION_MS = 6000;
+
+/** A speaker's value may come before the status that names the speaker. */
+const STATUS_DUE_MS = 1500;
 
 /**
  * What a listener sees and does besides listening: captions, retained values, reactions, its hand and its delay. Anybody with
@@ -12,7 +16,7 @@ const CAPTION_MS = 6000;
  */
 export class Audience {
   readonly #delay = element<HTMLInputElement>("delay");
-  readonly #values = new Map<string, string>();
+  readonly #values = new Map<string, RoomMessage & { cameMs: number }>();
   readonly #reactions = new Map<string, HTMLElement>();
   #captionTimer: ReturnType<typeof setTimeout> | undefined;
   #wasLowered = false;
@@ -55,6 +59,7 @@ export class Audience {
     const listener = this.listener();
     const delayMs = isSpeaking ? 0 : Math.round(1000 * this.#delay.valueAsNumber);
     if (listener && listener.delayMs !== delayMs) listener.delayMs = delayMs;
+    if (listener?.status) this.#dropEnded(listener.status);
     this.#delay.disabled = isSpeaking;
     this.#delay.ariaValueText = delayMs > 0 ? `${delayMs / 1000} s` : "None";
     show("delay-value", this.#delay.ariaValueText);
@@ -64,16 +69,37 @@ export class Audience {
     element("listeners-row").hidden = !listener || !element("listeners").textContent;
   }
 
-  #onMessage({ topic, text, retain }: RoomMessage): void {
+  #onMessage(message: RoomMessage): void {
+    const { sender, topic, text, retain } = message;
     if (topic === CAPTION_TOPIC) {
       show("caption", text);
       clearTimeout(this.#captionTimer);
       this.#captionTimer = setTimeout(() => show("caption", ""), CAPTION_MS);
     } else if (retain) {
-      if (text) this.#values.set(topic, text);
-      else this.#values.delete(topic);
-      element("values").replaceChildren(...[...this.#values].map(([name, value]) => row(name, value)));
+      const key = `${sender.participant}\n${topic}`;
+      if (text) this.#values.set(key, { ...message, cameMs: performance.now() });
+      else this.#values.delete(key);
+      this.#showValues();
     }
+  }
+
+  /** A speaker's values end with its grant, with which its id begins. */
+  #dropEnded({ speaker, grant, stage, handOff }: Status): void {
+    for (const [key, { sender, cameMs }] of this.#values) {
+      const holds = stage
+        ? stage.some(({ participant }) => participant === sender.participant)
+        : speaker === sender.participant && grant === Number.parseInt(sender.id, 10);
+      if (!sender.participant || holds || handOff || performance.now() - cameMs < STATUS_DUE_MS) continue;
+      this.#values.delete(key);
+      this.#showValues();
+    }
+  }
+
+  #showValues(): void {
+    const rows = [...this.#values.values()].map(({ sender: { participant }, topic, text }) =>
+      row(participant ? `${topic} (${untagged(participant)})` : topic, text),
+    );
+    element("values").replaceChildren(...rows);
   }
 
   #reactionButton(name: string): HTMLElement {

@@ -223,6 +223,15 @@ test("the room page shows captions, values and reactions as text, and has a hand
   await zoe.sees(/clap 0\s+<u>wow 3/);
   assert.equal(await zoe.page.locator("main img, main b, main i, main u").count(), 0);
 
+  const caster = await studio.page(t);
+  const access = { url: await cluster.url("cell-1-2"), token: await cluster.token(room, "ana", "speaker") };
+  await caster.evaluate((given) => probe.speakTone(440, given), access);
+  await eventually("the air", () => caster.evaluate(() => probe.speaker?.status?.onAir));
+  await caster.evaluate(() => probe.speaker?.sendMessage("score", "9–9", { retain: true }));
+  await zoe.sees(/score\s+<i>2–1<\/i>\s+score \(ana\)\s+9–9/);
+  await cluster.run("floor", "revoke", room);
+  await zoe.sees(/score\s+<i>2–1<\/i>\s+clap/);
+
   await zoe.press("Raise your hand");
   await eventually("the hand", async () => (await cluster.run("room", "hands", room)).includes("Zoë"));
   await cluster.run("room", "lower-hands", room);
