@@ -65,6 +65,9 @@ On the 14 hosts that never stalled, with 140,000 listeners, the longest gap was 
 | 1,000, 1, UDP | -7.8, 5.5, 14.9 | -9.7, 5.9, 23.1 | -11.2, 2.1, 18.3 |
 | 1,500, 3, UDP | -9.0, 4.1, 4.6 | -13.2, 3.6, 5.7 | -6.8, -1.0, 0.0 |
 | 3,000, 3, AF_XDP | -4.0, 7.9, 14.8 | -0.4, 4.8, 5.5 | -10.7, 2.4, 10.4 |
+| The same again | -8.0, 2.7, 3.2 | -12.0, -5.0, -1.6 | -20.4, -6.9, 0.4 |
+
+In that last run most listeners lacked up to 12 messages from the warm-up round, when a build shared the server's core. The benchmark did not yet note reports of missed messages, so it is not known whether they were told.
 
 ## Not judged
 

@@ -1,6 +1,7 @@
 package com.stagecast.relay.bench;
 
 import com.stagecast.relay.protocol.env.Address;
+import com.stagecast.relay.protocol.message.MessageSender;
 import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Frame;
 import com.stagecast.relay.sdk.listen.ListenerEvents;
@@ -22,6 +23,7 @@ final class Ear implements ListenerEvents {
     private @Nullable Victims victims;
     private boolean wantsMessages;
     private int messages;
+    private int missed;
     private long reactions;
     private Runnable reaction = () -> {};
 
@@ -102,7 +104,12 @@ final class Ear implements ListenerEvents {
 
     @Override
     public void onMessage(RoomMessage message) {
-        tally.wrong += Arrays.equals(message.data(), MessagesBench.data(messages++)) ? 0 : 1;
+        tally.wrong += Arrays.equals(message.data(), MessagesBench.data(missed + messages++)) ? 0 : 1;
+    }
+
+    @Override
+    public void onMessagesMissed(MessageSender sender, long count) {
+        missed += (int) count;
     }
 
     @Override

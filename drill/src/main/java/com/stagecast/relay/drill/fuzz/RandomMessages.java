@@ -11,30 +11,6 @@ public final class RandomMessages {
 
     private static final Pattern RUN_S = Pattern.compile("run_s = ([0-9.]+)");
 
-    private static final String SILENT_ROOM = """
-
-            [[rooms]]
-            id = "silent"
-            listeners = 3
-            stay_s = [2, 30]
-            talk = "never"
-            %s
-            [talk.never]
-            silence = "nothing"
-            spurt_s = 0.02
-            pause_s = 1000
-            """;
-    private static final String STAGE = """
-
-            [[rooms]]
-            id = "panel"
-            listeners = 2
-            stage = true
-            speakers = 2
-            turn_s = [3, 9]
-            talk = "friend"
-            %s""";
-
     private RandomMessages() {}
 
     /** Loss is judged where the schedule has a limit on gaps. Otherwise it need only be reported. */
@@ -53,8 +29,37 @@ public final class RandomMessages {
         if (!toml.contains("id = \"side\"")) {
             return longer; // a schedule with one room may have no seat to spare
         }
-        longer += SILENT_ROOM.formatted(keys(dice));
-        return toml.contains("listener_clients") ? longer : longer + STAGE.formatted(keys(dice));
+        longer += silentRoom(dice);
+        return toml.contains("listener_clients") ? longer : longer + stage(dice);
+    }
+
+    private static String silentRoom(Dice dice) {
+        return """
+
+                [[rooms]]
+                id = "silent"
+                listeners = 3
+                stay_s = [2, 30]
+                talk = "never"
+                %s
+                [talk.never]
+                silence = "nothing"
+                spurt_s = 0.02
+                pause_s = 1000
+                """.formatted(keys(dice));
+    }
+
+    private static String stage(Dice dice) {
+        return """
+
+                [[rooms]]
+                id = "panel"
+                listeners = 2
+                stage = true
+                speakers = 2
+                turn_s = [3, 9]
+                talk = "friend"
+                %s""".formatted(keys(dice));
     }
 
     /** Now and then a sender is over its room's limit. */

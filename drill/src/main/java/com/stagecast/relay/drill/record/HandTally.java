@@ -28,7 +28,7 @@ public final class HandTally {
     /** All pages of a list that no cell was missing from. */
     public record Listing(int room, long askedNs, long answeredNs, List<String> participants) {}
 
-    /** @param answeredNs {@link MessageTally#NEVER} if the outcome is not known */
+    /** A call whose outcome is not known is answered at {@link MessageTally#NEVER}. */
     public record Lowering(int room, String participant, long calledNs, long answeredNs) {}
 
     void add(HandTally other) {

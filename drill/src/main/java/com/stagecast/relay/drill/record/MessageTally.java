@@ -26,6 +26,8 @@ public final class MessageTally {
     private final transient Map<Stay, Alike> byStay = new LinkedHashMap<>();
 
     /**
+     * One message, as its sender saw it.
+     *
      * @param answeredNs {@link #NEVER} if the outcome is not known
      * @param owed whether its sender had the right to be heard, as a deposed speaker has not
      */

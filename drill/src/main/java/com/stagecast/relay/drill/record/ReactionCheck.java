@@ -60,7 +60,7 @@ public final class ReactionCheck {
         }
     }
 
-    /** @param isSettled whether it has listened undisturbed for long enough to have the totals */
+    /** It is settled if it has listened undisturbed for long enough to have the totals. */
     public void close(long nowNs, boolean isSettled) {
         forgetCounted(nowNs);
         recent.forEach(this::doubt);

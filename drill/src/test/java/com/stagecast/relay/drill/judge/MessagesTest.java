@@ -240,7 +240,7 @@ class MessagesTest {
     }
 
     private static MessageStamp stamp(Author author, int serial, boolean retained) {
-        return new MessageStamp(author, serial, serial * 100 * MS, 0, false, retained);
+        return new MessageStamp(author, serial, serial * 100L * MS, 0, false, retained);
     }
 
     private List<MessageStamp> send(Author author, int... serials) {
