@@ -8,6 +8,7 @@ import com.stagecast.relay.protocol.env.Counter;
 import com.stagecast.relay.protocol.env.Env;
 import com.stagecast.relay.protocol.message.RoomItem;
 import com.stagecast.relay.protocol.message.RoomMessage;
+import com.stagecast.relay.protocol.message.RoomValue;
 import com.stagecast.relay.protocol.message.Wanted;
 import com.stagecast.relay.protocol.wire.Datagram;
 import com.stagecast.relay.protocol.wire.Reader;
@@ -58,7 +59,14 @@ public final class MessagePublisher {
         addManifest(room, log, subscribers.apply(room));
     }
 
-    void send(long room, RoomItem item, Link to) {
+    /** A broker that has never had a lease cannot date what it sends. */
+    void sendCount(long room, RoomValue count, Link to) {
+        if (leaseAskedNs.getAsLong() > Publisher.NO_LEASE) {
+            send(room, count, to);
+        }
+    }
+
+    private void send(long room, RoomItem item, Link to) {
         add(room, item, 0, to);
     }
 

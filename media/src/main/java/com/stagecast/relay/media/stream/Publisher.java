@@ -260,7 +260,7 @@ public final class Publisher {
         lease.wantsCount = (flags & MessageSubscriber.WANTS_COUNT) != 0;
         RoomValue count = lease.wantsCount ? demand.countFor(room, seated(room)) : null;
         if (count != null) {
-            messages.send(room, count, lease.outlet.link);
+            messages.sendCount(room, count, lease.outlet.link);
         }
         if ((flags & MessageSubscriber.HAS_NONE) != 0) {
             messages.sendAll(room, lease.outlet.link);
