@@ -52,7 +52,7 @@ All figures are from the simulation, with five messages of 200 bytes a second.
 A stall of 1 s in every 10 s costs no message under the chosen rule. A link with just enough room for the audio still loses frames each time that messages are tried again, and the first rule
 served it better. The chosen one was taken because audio comes first on the links that are already slow. A trickle for those, enough for a score, was not tried.
 
-**Found by fuzzing and by a tester.**
+**Found by fuzzing and on real processes.**
 
 - A manifest's first live number was the lowest that its broker had seen, so a first message that was overtaken was passed over in silence. A broker now counts holes as live.
 - A server that lost 16% of its datagrams took that for a full network, and refused repairs for longer than a message lives. Its listeners now ask their standbys.
