@@ -87,6 +87,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Each change of room dialled a dead server first](browsers/change-of-room-dials-a-lost-server.md)
 - [A standby that took a stock player back did not shut its server out](browsers/owner-not-shut-out-after-a-hand-back.md)
 - [Repeats and late frames on WebRTC in a full cell](browsers/repeats-and-late-frames-in-a-full-cell.md)
+- [A browser dropped a timed message when the room ended just after it](browsers/last-timed-message-dropped.md)
 
 ## The floor and fencing
 
@@ -294,6 +295,9 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A voice server far from its bridges lost audio](listening/server-far-from-its-bridges.md)
 - [A listener kept a lost standby, and hung up on its successor](listening/spare-pushes-out-the-successor.md)
 - [A route that grew longer inside a cell was taken for overload](listening/longer-route-taken-for-overload.md)
+- [A newcomer got a retained value that had been replaced or cleared](listening/old-value-from-a-silent-lane.md)
+- [A player that resumed raised a hand that the backend had lowered](listening/resumed-player-raises-its-hand.md)
+- [A dead server's listeners count twice for 4 s (open)](listening/dead-servers-listeners-count-twice.md)
 
 ## Operations
 
@@ -373,6 +377,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [The console missed a lost voice and a frozen listener](pages/console-misses-a-voice-or-listener.md)
 - [During a cue, a browser's status named no speaker](pages/status-names-nobody-in-a-cue.md)
 - [The wrong voice, or none, was shown as talking](pages/wrong-voice-shown-as-talking.md)
+- [The room page showed a former speaker's value in place of the backend's](pages/old-holders-value-stays.md)
 
 ## Restores and recovery
 
@@ -523,6 +528,8 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A live source fell silent for a second as it took the air back](speakers/silence-as-a-live-source-returns.md)
 - [ffmpeg's timestamps overshoot after a pause, and its fresh audio is dropped](speakers/timestamps-overshoot-after-a-pause.md)
 - [A browser caster is unheard for 0.9 s when one host sends nearly too late (open)](speakers/way-that-is-nearly-too-late.md)
+- [One voice's retained value replaced another's](speakers/voices-replace-each-others-values.md)
+- [Short runs of an app pushed out a caster's retained value](speakers/short-runs-evict-a-value.md)
 
 ## Raft and storage
 
