@@ -1,6 +1,6 @@
 # A review of the tests that changed with messages
 
-This review is model-reviewed, by a model that wrote none of the changes. It read every change to an existing test, scenario, host list, mutant, rule of the judge, limit and promise from 07f420c59 to 1240744ce, and every later change to those that were new.
+This review is model-reviewed, by a model that wrote none of the changes. It read every change to an existing test, scenario, host list, mutant, rule of the judge, limit and promise from 07f420c59 to 7ee59a55b, and every later change to those that were new.
 It ran none of them, so it does not say that they pass. Its own changes, marked in bold, have had no second reader.
 
 ## What existed before
