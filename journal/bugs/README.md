@@ -33,6 +33,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A removal during a cue got another answer when it was repeated](api/repeated-removal-answers-differently.md)
 - [A member's first call could take 6.5 s](api/slow-first-call.md)
 - [The manual hid that calling off a cue silences a bound source](api/called-off-cue-and-a-bound-source.md)
+- [A message sent just before its room ended was lost, and not reported](api/last-message-lost-at-the-end.md)
 
 ## Browsers and WebRTC
 

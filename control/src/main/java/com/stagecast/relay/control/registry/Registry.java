@@ -30,6 +30,7 @@ import com.stagecast.relay.control.registry.fencing.Leases;
 import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.control.registry.fleet.Lapses;
 import com.stagecast.relay.control.registry.log.Proposer;
+import com.stagecast.relay.control.registry.message.Endings;
 import com.stagecast.relay.control.registry.message.MessageFeed;
 import com.stagecast.relay.control.registry.placement.Coverage;
 import com.stagecast.relay.control.registry.placement.Distances;
@@ -170,7 +171,8 @@ public final class Registry implements Machine, Operations {
         lostRemovals = new LostRemovals(env, context.keys(), mesh.catalog(), proposer::propose);
         Spread spread = new Spread(mesh.catalog(), voters, brokers);
         admissions = new Admissions(env, mesh, spread);
-        toLeader = new ToLeader(context, mesh, state, log, lineage, proposer, admissions, this::onRefusal);
+        Endings endings = new Endings(env, state);
+        toLeader = new ToLeader(context, mesh, state, log, lineage, proposer, admissions, endings, this::onRefusal);
         survey = new CellSurvey(env, mesh, rolls::mayBeFed);
         raises = new Raises(context, mesh, survey);
         Judge judge = new Judge(env, mesh, state, survey, voters, rolls, franchise, warden);
@@ -221,7 +223,7 @@ public final class Registry implements Machine, Operations {
         mesh.feed().onKeptRemoval((from, removed) -> lostRemovals.onReport(from.role(), from.cell(), removed));
         checkpoints = new CheckpointKeeper(mesh, state, proposer, barrier::hasInherited);
         mesh.on(Topic.CHECKPOINTS, checkpoints::onMessage);
-        messages = new MessageFeed(env, mesh, state.messages());
+        messages = new MessageFeed(env, mesh, state.messages(), endings);
         mesh.on(Topic.MESSAGES, messages::onMessage);
         reactions = new ReactionKeeper(mesh, state.signals(), log::isLeader, proposer::propose);
         mesh.on(Topic.REACTIONS, reactions::onMessage);

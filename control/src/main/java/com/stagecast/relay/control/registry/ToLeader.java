@@ -10,6 +10,7 @@ import com.stagecast.relay.control.registry.calls.MessageLimits;
 import com.stagecast.relay.control.registry.calls.Throttle;
 import com.stagecast.relay.control.registry.drain.Turnstile;
 import com.stagecast.relay.control.registry.log.Proposer;
+import com.stagecast.relay.control.registry.message.Endings;
 import com.stagecast.relay.control.registry.recovery.Lineage;
 import com.stagecast.relay.control.registry.state.Command;
 import com.stagecast.relay.control.registry.state.FirstCatalog;
@@ -60,6 +61,7 @@ final class ToLeader implements Calls.Leader {
     private final Lineage lineage;
     private final Proposer proposer;
     private final Admissions admissions;
+    private final Endings endings;
     private final Turnstile turnstile;
     private final MessageLimits messageLimits;
     private final LongOffers longOffers = new LongOffers();
@@ -106,6 +108,7 @@ final class ToLeader implements Calls.Leader {
             Lineage lineage,
             Proposer proposer,
             Admissions admissions,
+            Endings endings,
             Refusals onRefusal) {
         this.context = context;
         this.mesh = mesh;
@@ -114,6 +117,7 @@ final class ToLeader implements Calls.Leader {
         this.lineage = lineage;
         this.proposer = proposer;
         this.admissions = admissions;
+        this.endings = endings;
         this.onRefusal = onRefusal;
         env = context.env();
         messageLimits = new MessageLimits(env, state);
@@ -285,9 +289,13 @@ final class ToLeader implements Calls.Leader {
     }
 
     private void admit(Command command, long judgedAtVersion, Refusals refuse) {
+        if (command instanceof Command.Call call && endings.holdsBack(call)) {
+            return;
+        }
         if (command instanceof Command.Call call && call.write() instanceof Write.SendMessage message) {
             try {
                 messageLimits.admit(call.requestId(), message);
+                endings.onAdmitted(call, message);
                 messages.add(call);
             } catch (RefusedException e) {
                 refuse.accept(call.nonce(), e.toAnswer());

@@ -146,6 +146,14 @@ final class Inbox {
         return Math.min(dueNs, ask(lacking, gate, lines));
     }
 
+    /** Hands over the backend's last messages, and reports those that it still lacks. */
+    void onRoomEnded(Gate gate, Status status) {
+        for (SenderInbox inbox : bySender.values()) {
+            inbox.onRoomEnded(env.nowNs());
+            handOver(inbox, gate, status);
+        }
+    }
+
     private void onManifest(Manifest manifest, boolean isGreeting, int flags, long nowNs) {
         SenderInbox inbox = inboxOf(manifest.sender().unnamed());
         if (inbox == null) {

@@ -380,6 +380,12 @@ public final class ListenerMachine implements Machine {
     }
 
     private void end(Cause why) {
+        if (why == Cause.ROOM_ENDED) {
+            inbox.onRoomEnded(gate, status);
+            if (status.hasEnded()) { // a callback has left
+                return;
+            }
+        }
         resumer.noteServers();
         lines.hangUpAll();
         search.stop();

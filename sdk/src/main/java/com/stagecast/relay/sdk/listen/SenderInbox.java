@@ -42,6 +42,7 @@ public final class SenderInbox {
     /** Up to this, messages are taken for owed only until one of them shows by its date that it is from before. */
     private long doubtfulUpTo;
 
+    private boolean hasRoomEnded;
     private long missed;
     private long dueNs = Long.MAX_VALUE;
 
@@ -97,6 +98,15 @@ public final class SenderInbox {
         owedFrom = Math.max(owedFrom, Math.min(upTo, doubtfulUpTo) + 1);
     }
 
+    /** Nothing more will come, so the backend's messages wait for no lost one. A speaker's are fenced. */
+    void onRoomEnded(long nowNs) {
+        Manifest known = manifest;
+        if (known != null && known.sender().isBackend()) {
+            hasRoomEnded = true;
+            learn(known.last(), nowNs);
+        }
+    }
+
     /** The clock has stood still, so nothing is known of a speaker's fence. */
     void onSleep() {
         vouchedUntilNs = Manifest.UNVOUCHED;
@@ -122,7 +132,7 @@ public final class SenderInbox {
                 return ready.message.as(known.sender(), expiresNs(known));
             }
             long givenUpNs = !isOwed && !isRetained ? 0 : givenUpNs(known, ready, isRetained);
-            if (nowNs < givenUpNs) {
+            if (!hasRoomEnded && nowNs < givenUpNs) {
                 dueNs = givenUpNs;
                 break;
             }

@@ -133,6 +133,24 @@ class SocketMessagesTest {
     }
 
     @Test
+    void aReaderThatStallsAsTheLastMessageIsSentCanFetchItBeforeTheEnd() {
+        Fan fan = new Fan("fan", Interests.MESSAGES);
+        run(3000);
+        fan.line.setStalled(true);
+        cluster.ok(new Write.SendMessage(ROOM, "score", "2-1"));
+        cluster.call("end", new Write.EndRoom(ROOM), _ -> {});
+        run(800);
+        fan.line.setStalled(false);
+        run(100);
+
+        assertThat(fan.all("manifest")).isNotEmpty();
+        fan.line.say("!resend " + fan.all("manifest").getLast().path("sender").asText() + " 1");
+        run(3000);
+
+        assertThat(fan.types()).containsSubsequence("message", "end");
+    }
+
+    @Test
     void ordersThatMakeNoSenseChangeNothing() {
         Fan fan = new Fan("fan", Interests.ALL);
         run(3000);

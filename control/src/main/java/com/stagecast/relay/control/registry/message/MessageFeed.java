@@ -65,7 +65,7 @@ public final class MessageFeed {
         int session;
     }
 
-    public MessageFeed(Env env, Mesh mesh, BackendMessages messages) {
+    public MessageFeed(Env env, Mesh mesh, BackendMessages messages, Endings endings) {
         this.mesh = mesh;
         this.messages = messages;
         catalog = mesh.catalog();
@@ -73,6 +73,7 @@ public final class MessageFeed {
         messages.watch((room, message) -> {
             if (live.add(room, message)) {
                 applied.add(new Applied(room, message));
+                endings.onApplied(room);
             } else {
                 brokers.clear();
             }
