@@ -216,11 +216,11 @@ test("the console shows the neighbours of a dead directory as up, and says what 
 
 test("it shows each node's build, the level, and what an upgrade needs next", async (t) => {
   const page = await logIn(t);
-  await onScreen(page, "#summary", "level 1");
+  await onScreen(page, "#summary", "level 2");
   const json = JSON.parse(await cluster.run("cluster", "status", "--json"));
   const node = json.nodes.find(({ name }: { name: string }) => name === "cell-1-1");
   const row = page.locator("#nodes tr", { hasText: node.name });
-  await row.getByText(`${node.build}, level 1`).waitFor();
+  await row.getByText(`${node.build}, level 2`).waitFor();
 
   Object.assign(node, { health: "down", fit: "too_old" });
   Object.assign(json.upgrade, { next: "replace", advice: "Too old or too new, and doing no work: cell-1-1." });

@@ -33,6 +33,8 @@ final class Hosts implements AutoCloseable {
     private final Map<String, RunningNode> running = new LinkedHashMap<>();
     private int hosts;
 
+    private Levels levels = Levels.OWN;
+
     Hosts(Path folder) throws IOException {
         this.folder = folder;
         operator = new Terminal(Files.createDirectory(folder.resolve("operator")));
@@ -57,6 +59,11 @@ final class Hosts implements AutoCloseable {
                         seats,
                         0));
         return this;
+    }
+
+    /** Has nodes start, and servers join, as a build of these levels. */
+    void runAs(Levels ofBuild) {
+        levels = ofBuild;
     }
 
     void lose(String name) {
@@ -113,7 +120,7 @@ final class Hosts implements AutoCloseable {
     }
 
     void start(String name) throws IOException {
-        start(name, Levels.OWN);
+        start(name, levels);
     }
 
     void start(String name, Levels ofBuild) throws IOException {
@@ -137,7 +144,7 @@ final class Hosts implements AutoCloseable {
     Membership join(Path token) throws Exception {
         Map<String, Object> options =
                 Map.of("cell", CELL, "seats", 10, "address", "127.0.0.1:" + FreePorts.forNodes(1));
-        Membership member = Membership.join(new JoinSettings(operator.dir.apiUrls(), token, options, null));
+        Membership member = Membership.join(new JoinSettings(operator.dir.apiUrls(), token, options, null), levels);
         running.put(member.config().name(), RunningNode.start(member, Hooks.NONE));
         awaitReady();
         return member;

@@ -35,6 +35,7 @@ class RaiseLevelTest {
             hosts.add("one", Lane.A, Role.VOICE, Role.BRIDGE, Role.BROKER, Role.REGISTRY, Role.DIRECTORY)
                     .add("two", Lane.B, Role.VOICE, Role.BRIDGE, Role.BROKER, Role.REGISTRY, Role.DIRECTORY)
                     .add("three", Lane.A, Role.BRIDGE, Role.REGISTRY, Role.DIRECTORY);
+            hosts.runAs(OLD);
             Path token = hosts.found();
             for (String name : NAMES) {
                 roll(hosts, name, NEW);

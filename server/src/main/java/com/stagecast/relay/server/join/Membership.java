@@ -54,6 +54,7 @@ public final class Membership implements KeySource, AutoCloseable {
     private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
+    private final Levels levels;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final CompletableFuture<Void> leaveIsKnown = new CompletableFuture<>();
     private final ScratchFolder folder;
@@ -74,7 +75,9 @@ public final class Membership implements KeySource, AutoCloseable {
     private List<NodeConfig> filedMembers = List.of();
     private URI lastToAnswer;
 
-    private Membership(JoinSettings settings, ScratchFolder folder) throws IOException, InterruptedException {
+    private Membership(JoinSettings settings, ScratchFolder folder, Levels levels)
+            throws IOException, InterruptedException {
+        this.levels = levels;
         this.folder = folder;
         secret = Keys.random(new SecureRandom(), Enroller.SECRET_BYTES);
         asked = settings.configure(Joined.nameOf(secret));
@@ -92,9 +95,14 @@ public final class Membership implements KeySource, AutoCloseable {
 
     /** Throws {@link IllegalArgumentException} for settings or a token that will not do, and then the cluster is unchanged. */
     public static Membership join(JoinSettings settings) throws IOException, InterruptedException {
+        return join(settings, Levels.OWN);
+    }
+
+    /** The same as a build of other levels. */
+    public static Membership join(JoinSettings settings, Levels levels) throws IOException, InterruptedException {
         ScratchFolder folder = ScratchFolder.create("stagecast-joined");
         try {
-            return new Membership(settings, folder);
+            return new Membership(settings, folder, levels);
         } catch (IOException | InterruptedException | RuntimeException e) {
             folder.close();
             throw e;
@@ -292,7 +300,7 @@ public final class Membership implements KeySource, AutoCloseable {
                 node.seats(),
                 node.edgeUrl(),
                 node.privateAddress(),
-                Levels.OWN);
+                levels);
     }
 
     /** The cluster's authority signs nothing for a joined server, since a token's bearer could then name the registry's address. */

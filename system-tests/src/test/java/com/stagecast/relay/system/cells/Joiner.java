@@ -10,7 +10,6 @@ import com.stagecast.relay.control.registry.Registry;
 import com.stagecast.relay.control.registry.fleet.Joiners;
 import com.stagecast.relay.core.catalog.Joined;
 import com.stagecast.relay.core.catalog.Node;
-import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.drill.rig.sim.SimNode;
 import com.stagecast.relay.protocol.env.Address;
 import com.stagecast.relay.protocol.secure.Keys;
@@ -42,7 +41,7 @@ final class Joiner {
             member.process()
                     .post(() -> member.machine(Registry.class)
                             .joiners()
-                            .enrol(server, Levels.OWN, phase, tokenFault, answers::add));
+                            .enrol(server, show.levels, phase, tokenFault, answers::add));
         }
         show.cluster.world().runUntil(() -> answers.size() == servers.size(), 10 * SECOND);
         return answers;
@@ -64,8 +63,11 @@ final class Joiner {
         List<Node> servers = enrolled(show, asked, Joiners.Phase.STARTING).stream()
                 .map(server -> server.withDrain(0))
                 .toList();
-        servers.forEach(
-                server -> show.cluster.fleet().start(show.cluster.layout().adopt(server)));
+        for (Node server : servers) {
+            Node adopted = show.cluster.layout().adopt(server);
+            show.cluster.node(adopted.name()).setLevels(show.levels);
+            show.cluster.fleet().start(adopted);
+        }
         show.runFor(SECOND);
         enrolled(show, asked, Joiners.Phase.SERVING);
         show.runFor(SECOND);

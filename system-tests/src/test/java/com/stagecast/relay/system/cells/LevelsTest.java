@@ -54,7 +54,7 @@ class LevelsTest {
     private static final String TWO = "cell-2";
     private static final Scale SCALE = Scale.of(3, 3, 200);
 
-    private Show show = new Show(SCALE, 1);
+    private Show show = new Show(SCALE, 1, OLD);
 
     @Test
     void aRaiseIsRefusedWithTheNamesOfAllWhoAreTooOldOrUnheard() {
@@ -244,7 +244,7 @@ class LevelsTest {
     }
 
     private void race(long seed, BiPredicate<Node, Node> canPair) {
-        show = new Show(SCALE, seed);
+        show = new Show(SCALE, seed, OLD);
         SplittableRandom random = new SplittableRandom(seed);
         List<Node> nodes = show.rig.nodes();
         restart(nodes, NEW);

@@ -14,6 +14,7 @@ import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.core.catalog.Cell;
 import com.stagecast.relay.core.catalog.Node;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.drill.fault.Fault;
@@ -52,8 +53,16 @@ final class Show {
     final SimCluster cluster;
     private int fansSoFar;
 
+    /** Of the build that the cluster starts with, and that joined servers have. */
+    final Levels levels;
+
     Show(Scale scale, long seed) {
-        rig = new SimRig(scale, seed);
+        this(scale, seed, Levels.OWN);
+    }
+
+    Show(Scale scale, long seed, Levels levels) {
+        this.levels = levels;
+        rig = new SimRig(SimCluster.start(scale, seed, levels), seed);
         cluster = rig.cluster();
         cluster.ok(new Write.CreateRoom(ROOM));
         startCasterIn(ROOM);

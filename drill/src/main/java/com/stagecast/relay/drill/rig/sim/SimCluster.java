@@ -7,6 +7,7 @@ import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Request;
 import com.stagecast.relay.control.ops.Write;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.token.Claims;
 import com.stagecast.relay.core.token.Minter;
 import com.stagecast.relay.core.token.TokenKeys;
@@ -121,6 +122,13 @@ public final class SimCluster implements Operations {
     public static SimCluster start(Scale scale, long seed, Build build) {
         SimCluster cluster = new SimCluster(scale, seed);
         cluster.layout.nodes().forEach(node -> cluster.node(node.name()).setBuild(build));
+        return start(cluster, seed);
+    }
+
+    /** The same with every node at these levels. */
+    public static SimCluster start(Scale scale, long seed, Levels levels) {
+        SimCluster cluster = new SimCluster(scale, seed);
+        cluster.layout.nodes().forEach(node -> cluster.node(node.name()).setLevels(levels));
         return start(cluster, seed);
     }
 
