@@ -626,3 +626,4 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [Safety rules could be switched off, and their tests still passed](testing/mutants-that-survived.md)
 - [Browser tests fail on a starved host (open)](testing/browser-tests-on-a-starved-host.md)
 - [The browser tests' encoder ran 5% fast, and its speech was not recognised](testing/test-encoder-ran-fast.md)
+- [A test's request id outgrew its limit, and the refusal passed for an answer](testing/request-id-outgrew-its-limit.md)

@@ -6,6 +6,7 @@ import static com.stagecast.relay.system.fencing.Stage.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stagecast.relay.control.ops.Answer;
+import com.stagecast.relay.control.ops.Problem;
 import com.stagecast.relay.control.ops.Read;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.registry.state.Command;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RestoredRegistryTest {
     private Stage stage;
     private long grantedNs = Long.MAX_VALUE;
+    private int writes;
 
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("restore.seeds", 16));
@@ -199,12 +201,19 @@ class RestoredRegistryTest {
         stage.world.after(2 * SECOND, () -> joinEveryTwoSeconds(cells, number + 1));
     }
 
-    private void insist(Write<?> write, Runnable answered) {
-        stage.cluster.call(write.toString(), write, answer -> {
-            if (answer instanceof Answer.Failed<?> failed && failed.problem().isRetryable()) {
-                stage.world.after(100 * MS, () -> insist(write, answered));
+    private void insist(Write<?> write, Runnable done) {
+        insist("insisted-" + writes++, write, done);
+    }
+
+    /** The only refusal that it accepts is of a room that the backup has already. */
+    private void insist(String requestId, Write<?> write, Runnable done) {
+        stage.cluster.call(requestId, write, answer -> {
+            if (!(answer instanceof Answer.Failed<?> failed) || failed.problem() == Problem.ALREADY_EXISTS) {
+                done.run();
+            } else if (failed.problem().isRetryable()) {
+                stage.world.after(100 * MS, () -> insist(requestId, write, done));
             } else {
-                answered.run();
+                throw new AssertionError(write + " was refused: " + failed);
             }
         });
     }
