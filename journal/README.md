@@ -268,6 +268,7 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [What the stolen time of rented machines is](measurements/what-stolen-time-is.md)
 - [The final on real machines, after the fixes for stalls](measurements/the-final-after-the-fixes-for-stalls.md)
 - [The night on real machines, for 0.6.0](measurements/the-night-on-0.6.0.md)
+- [The independent check of 0.6.0](measurements/the-independent-check-of-0.6.0.md)
 
 ## Bugs
 
