@@ -246,6 +246,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A lane with a true delay of 220 ms carries nothing](listening/far-lane-carries-nothing.md)
 - [A few listeners' reports thinned everybody's audio](listening/few-listeners-thin-everybody.md)
 - [A server's panel was whoever had joined first](listening/panel-of-the-first-to-join.md)
+- [A full network is thinned one report late](listening/full-network-thinned-a-report-late.md)
 - [A standby left out frames that were still in time](listening/first-burst-not-made-up.md)
 - [A process that has stood still plays some frames late (narrowed)](listening/late-frames-after-a-pause.md)
 - [A client without UDP could be slow to return after a change of network](listening/slow-return-without-udp.md)
