@@ -532,6 +532,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [A browser caster is unheard for 0.9 s when one host sends nearly too late (open)](speakers/way-that-is-nearly-too-late.md)
 - [One voice's retained value replaced another's](speakers/voices-replace-each-others-values.md)
 - [Short runs of an app pushed out a caster's retained value](speakers/short-runs-evict-a-value.md)
+- [A voice got its old stay back after a turn alone](speakers/stage-resumes-after-a-lone-turn.md)
 
 ## Raft and storage
 

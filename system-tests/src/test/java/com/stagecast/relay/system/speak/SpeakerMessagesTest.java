@@ -399,6 +399,33 @@ class SpeakerMessagesTest {
         assertThat(fan.missed).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource("1, 3021")
+    void aVoiceThatIsBackOnStageRightAfterALoneTurnLosesNoMessage(long tripMs, long backAfterMs) {
+        start(15);
+        show.delayNs = (_, _) -> tripMs * MS;
+        stage("ann", "bo");
+        show.run(2000);
+        caption(3, ann);
+        long onStage = ann.machine.grant();
+        long cuedNs = show.now();
+        show.cluster.ok(new Write.GrantFloor(ROOM, "ann", Write.ANY_GRANT, 3000));
+        for (int i = 0; i < 4; i++) {
+            show.cluster
+                    .world()
+                    .after(cuedNs + (backAfterMs + 40L * i) * MS - show.now(), () -> ann.send(ann.nextCaption()));
+        }
+        show.run(backAfterMs - (show.now() - cuedNs) / MS);
+
+        stage("ann", "bo");
+        show.run(2000);
+        caption(3, ann);
+        show.run(6000);
+
+        assertThat(fan.texts()).containsAll(ann.accepted).endsWith("ann 8", "ann 9", "ann 10");
+        assertThat(ann.machine.grant()).isGreaterThan(onStage);
+    }
+
     private void start(long seed) {
         show = new CaptionedShow(SimCluster.start(SCALE, seed));
         ann = show.caster("ann");

@@ -22,6 +22,7 @@ import com.stagecast.relay.core.catalog.Slot;
 import com.stagecast.relay.core.catalog.Stage;
 import com.stagecast.relay.core.catalog.StrayRemovals;
 import com.stagecast.relay.core.catalog.Tier;
+import com.stagecast.relay.core.level.Levels;
 import com.stagecast.relay.core.mesh.CatalogFeed;
 import com.stagecast.relay.protocol.name.Names;
 import com.stagecast.relay.protocol.wire.Lane;
@@ -273,6 +274,10 @@ public final class RoomRules {
         Stage onAir = old.notice().isGiven() && (keepsScheduled || !old.notice().isScheduled())
                 ? old.stage().withoutLeavers()
                 : old.stageWithFloor();
+        if (old.notice().isScheduled() && catalog.hasLevel(Levels.MESSAGES)) {
+            // A voice that was granted the floor may speak alone before this is known, so it needs a new stay.
+            onAir = StageRules.without(onAir, old.floor().speaker());
+        }
         long grant = keepsGrant ? old.floor().grant() : nextVersion();
         Stage stage = StageRules.next(onAir, write.voices(), grant, nextVersion(), hasTracks);
         if (keepsGrant && stage.equals(onAir)) {
