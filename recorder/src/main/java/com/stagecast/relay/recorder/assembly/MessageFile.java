@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.stagecast.relay.core.catalog.Recording;
 import com.stagecast.relay.core.message.Payload;
+import com.stagecast.relay.media.recording.Point;
 import com.stagecast.relay.protocol.message.MessageSender;
 import com.stagecast.relay.protocol.message.RoomMessage;
 import com.stagecast.relay.protocol.wire.Timing;
@@ -40,6 +41,9 @@ final class MessageFile {
     private final List<Piece> withMessages = new ArrayList<>();
     private final Map<MessageSender, String> names = new HashMap<>();
 
+    /** When the first broker had the stop. That is after the call, and before its answer, however late a recorder hears of it. */
+    private long endNs = Long.MAX_VALUE;
+
     /** @param shiftsNs what puts each of its tapes' times on the file's clock */
     private record Piece(String key, long firstSentNs, Map<Long, Long> shiftsNs) {}
 
@@ -70,9 +74,13 @@ final class MessageFile {
     /** Call it as the piece's audio is placed, so that its messages get the same shift. */
     void onPiece(String key, List<Note> notes, LongUnaryOperator shiftNsOfTape) {
         Map<Long, Long> shiftsNs = new HashMap<>();
+        long byNs = 0;
         for (Note note : notes) {
             if (note instanceof Note.Clock clock) {
-                shiftsNs.put(clock.tape(), shiftNsOfTape.applyAsLong(clock.tape()));
+                byNs = shiftNsOfTape.applyAsLong(clock.tape());
+                shiftsNs.put(clock.tape(), byNs);
+            } else if (note instanceof Note.Report it && it.report().to().equals(Point.END)) {
+                endNs = Math.min(endNs, it.report().atNs() + byNs);
             } else if (note instanceof Note.Sender(MessageSender sender)) {
                 names.put(sender.unnamed(), sender.participant());
             }
@@ -158,7 +166,9 @@ final class MessageFile {
         private void pass(RoomMessage message) throws IOException {
             if (message.sentNs() >= startNs - Timing.MAX_AGE_NS) {
                 writeOpening();
-                write(message);
+                if (message.sentNs() - Timing.WALL_SKEW_NS <= endNs) {
+                    write(message);
+                }
             } else if (message.retain()) {
                 opening.remove(Map.entry(message.sender(), message.topic()));
                 opening.put(Map.entry(message.sender(), message.topic()), message);
@@ -176,8 +186,9 @@ final class MessageFile {
 
         private void write(RoomMessage message) throws IOException {
             Payload data = Payload.of(message.data());
+            long lastNs = Math.max(stopNs, message.sentNs()); // The audio runs on while a stop is held up.
             out.write(JSON.writeValueAsBytes(new Line(
-                    offsetMs(message.hasCapture() ? message.captureNs() : message.sentNs()),
+                    offsetMs(message.hasCapture() ? Math.min(message.captureNs(), lastNs) : message.sentNs()),
                     offsetMs(message.sentNs()),
                     message.sender().isBackend() ? "backend" : "speaker",
                     names.getOrDefault(message.sender(), ""),
@@ -190,7 +201,7 @@ final class MessageFile {
         }
 
         private long offsetMs(long atNs) {
-            return Math.max(0, Math.min(atNs, stopNs) - startNs) / Timing.MS;
+            return Math.max(0, atNs - startNs) / Timing.MS;
         }
 
         private Spans passedOf(RoomMessage message) {

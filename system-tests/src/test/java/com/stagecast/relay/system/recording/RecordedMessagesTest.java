@@ -12,6 +12,7 @@ import com.stagecast.relay.api.wire.Json;
 import com.stagecast.relay.control.ops.RecordingInfo;
 import com.stagecast.relay.control.ops.Write;
 import com.stagecast.relay.control.ops.Write.SendMessage;
+import com.stagecast.relay.core.catalog.Node;
 import com.stagecast.relay.drill.fault.Conditions;
 import com.stagecast.relay.protocol.speak.OutgoingMessage;
 import com.stagecast.relay.protocol.wire.Role;
@@ -116,6 +117,25 @@ class RecordedMessagesTest {
         taping.cluster.ok(new Write.EndRoom(ROOM));
 
         assertThat(messagesOf(taping.await(RecordingInfo.State.FINISHED))).hasSize(1);
+    }
+
+    @Test
+    void nothingAfterTheStopIsKeptThoughOneRecorderHearsOfItLate() throws IOException {
+        taping.open();
+        taping.run(2 * SECOND);
+        taping.cluster.ok(new SendMessage(ROOM, "caption", "last"));
+        Node late = taping.cluster.nodes(Role.RECORDER).getFirst().node();
+        taping.cluster.fleet().pause(late);
+        taping.cluster.ok(new Write.StopRecording(ROOM));
+        for (int i = 0; i < 5; i++) {
+            taping.run(100 * MS);
+            taping.cluster.ok(new SendMessage(ROOM, "caption", "off the record"));
+        }
+        taping.cluster.fleet().resume(late);
+
+        assertThat(messagesOf(taping.await(RecordingInfo.State.FINISHED)))
+                .map(line -> line.path("text").asText())
+                .containsExactly("last");
     }
 
     @Test
