@@ -268,6 +268,10 @@ The failover and the overload control of 0.1.0, which several notes tune, were r
 - [What the stolen time of rented machines is](measurements/what-stolen-time-is.md)
 - [The final on real machines, after the fixes for stalls](measurements/the-final-after-the-fixes-for-stalls.md)
 - [The night on real machines, for 0.6.0](measurements/the-night-on-0.6.0.md)
+- [The night on real machines, after the far registry's fixes](measurements/the-night-again.md)
+- [One full cell with messages, with browsers, and rejoining](measurements/one-cell-with-messages.md)
+- [The final with fewer trunks, which did not start](measurements/the-last-final-of-0.6.0.md)
+- [0.6.0 beside 0.5.0 and Mumble](measurements/0.6.0-beside-0.5.0.md)
 - [The independent check of 0.6.0](measurements/the-independent-check-of-0.6.0.md)
 
 ## Bugs

@@ -603,6 +603,7 @@ Each note says how a bug showed, its cause, the fix, what the fix costs, and the
 - [The time that a holder was away was counted as missing frames](storage/silence-counted-as-missing.md)
 - [A stage's recording was called whole though no mixer had run](storage/whole-without-a-mix.md)
 - [The upgrade split a registry that was never restored](storage/upgrade-splits-members-that-caught-up.md)
+- [A recording kept messages from after its stop, and piled others up](storage/messages-after-the-stop.md)
 - [A recorder that woke from a pause kept speech from after the stop](storage/woken-recorder-looks-in-touch.md)
 
 ## Tests and drills

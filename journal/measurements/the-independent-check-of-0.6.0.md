@@ -50,6 +50,8 @@ Each was seen at least twice on real processes, and passed with its trigger left
 | 5 | If a stop is held up, all messages of that stretch get one `at_ms`, though the audio runs on | Since the fix of 2 they are kept, but clamped to `stopped_at_ms` | **Open** |
 | 6 | A stage is cued over to one of its voices, and is set again just after the cue's time, while the floor is still pending. In about one trial of six, that voice's next **messages are `ACCEPTED` and reach nobody**, unreported: 5 to 47 of them. The file has its lone turn 12 to 64 s late, and can be called whole. No fault is needed | The voices get their old stays back, though another holder has aired in between. So the speaker's grant falls, and it numbers its messages from 1 again. This was read from the record, and not traced in the registry | **Open** |
 
+Finds 3 and 5 were [mended afterwards](../bugs/storage/messages-after-the-stop.md).
+
 ## Leads
 
 - Five frames were played 409 to 431 ms old, in the two starved shows. The fault model allows that if a thread is paused after its last check. For two of them the client's watchdog saw no stall.
