@@ -29,3 +29,17 @@ The level is not raised by the command, since that is the one step that cannot b
 | The drill's 170 listeners | 179 ms | 0 |
 
 All 120 acknowledged rooms were there. One hand-off that met a broker's restart took 607 ms, and its holder had stopped at the request, so that was silence. The scenario's holders now talk until the floor is taken, and it has the limit of 500 ms for that.
+
+### From the base build to messages
+
+The same script then took the base build, edabce01, to 33a2e239, whose level 2 has messages. The listeners, the stage's voices and the browser client were those of 0.5.0. The machine's load was 100 to 400.
+
+| | Worst gap | Frames lost |
+|---|---|---|
+| A recorded stage of two voices | 184 ms | 0. The recording was whole |
+| ffmpeg by WHIP, with a backup | 351 ms | 0 |
+| The same in Chromium, on WebRTC; on WebSocket | 247 ms; 290 ms of silence | |
+| The drill's 170 listeners, while the floor changed hands | 192 ms | 0 |
+
+All 127 acknowledged rooms were there. **The script still exited with a failure:** the drill's first hand-off took over 5 s. That was on the base build, more than a minute before the first restart, while the script's other clients started on the overloaded machine.
+An earlier run, to a level 2 that changed nothing, passed the same checks. Its drill was void, and a listener missed the run's last frame.
