@@ -220,7 +220,7 @@ test("it shows each node's build, the level, and what an upgrade needs next", as
   const json = JSON.parse(await cluster.run("cluster", "status", "--json"));
   const node = json.nodes.find(({ name }: { name: string }) => name === "cell-1-1");
   const row = page.locator("#nodes tr", { hasText: node.name });
-  await row.getByText(`${node.build}, level 2`).waitFor();
+  await row.getByText(`${node.build}, levels 1 to 2`).waitFor();
 
   Object.assign(node, { health: "down", fit: "too_old" });
   Object.assign(json.upgrade, { next: "replace", advice: "Too old or too new, and doing no work: cell-1-1." });
